@@ -17,6 +17,7 @@ from .incident.air import Channel
 from .incident.commands import join_incident, record_incident
 from .incident.plan import create_plan
 from .incident.script import create_incident_script, draw_soak_script
+from .messages.schedule import run_message_faults
 from .mutations import check_mutations
 from .record import Recorder, create_file
 from .schedules import run_combined_faults, run_every_fault
@@ -79,6 +80,8 @@ def write_record(recorder: Recorder, arguments: argparse.Namespace) -> None:
     fleet = Fleet(arguments.binary, directory, recorder, arguments.loss, arguments.seed)
     if arguments.command == "faults":
         run_every_fault(fleet, arguments.unit_count)
+    elif arguments.command == "messages":
+        run_message_faults(fleet, arguments.unit_count)
     else:
         run_combined_faults(fleet, arguments.unit_count)
     fleet.kill_nodes(*fleet.list_started_devices())

@@ -58,6 +58,7 @@ def create_parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(dest="command", required=True)
     faults = commands.add_parser("faults", help="apply every fault once to a small fleet")
     combined = commands.add_parser("combined", help="apply faults together to a small fleet")
+    messages = commands.add_parser("messages", help="send messages under faults to a small fleet")
     soak = commands.add_parser("soak", help="apply random faults to a full-size fleet")
     incident = commands.add_parser("incident", help="apply faults to a full-size fleet")
     join = commands.add_parser("join", help="run one further machine's part of a full-size fleet")
@@ -103,14 +104,14 @@ def create_parser() -> argparse.ArgumentParser:
             required=command is join,
             help="holds the nodes' disks; give the same one after a power loss",
         )
-    for command in [faults, combined, soak, incident]:
+    for command in [faults, combined, messages, soak, incident]:
         unit_count = FULL_UNIT_COUNT if command in [incident, soak] else MIN_UNIT_COUNT
         command.add_argument("--unit-count", type=int, default=unit_count)
         command.add_argument("--loss", type=float, default=0.4, help="on each link")
         command.add_argument("--seed", type=int, default=1)
-    for command in [faults, combined, soak, incident, join]:
+    for command in [faults, combined, messages, soak, incident, join]:
         command.add_argument("--binary", type=parse_path, default="target/release/firemesh")
-    for command in [faults, combined, soak, incident, attach, check]:
+    for command in [faults, combined, messages, soak, incident, attach, check]:
         command.add_argument(
             "--informational",
             action="append",
@@ -118,7 +119,7 @@ def create_parser() -> argparse.ArgumentParser:
             choices=CHECK_NAMES,
             help="report this check, but leave the exit status alone",
         )
-    for command in [faults, combined, soak, incident, attach, check, mutate]:
+    for command in [faults, combined, messages, soak, incident, attach, check, mutate]:
         command.add_argument("directory", type=parse_path, help="the record's directory")
     return parser
 

@@ -35,11 +35,17 @@ class Authority:
         url = f"http://{LOOPBACK}:{api_port}"
         self.run_command("submit", issue_directory / "records.bin", "--api", url).check_returncode()
 
-    def enroll_units(self, placements: list[Placement]) -> tuple[list[bytes], bytes]:
-        """Returns each unit's identity file, and the roster file."""
-        rows = [f"{unit.callsign},{'drone' if unit.is_drone else 'crew'}\n" for unit in placements]
+    def enroll_units(
+        self, placements: list[Placement], command_count: int = 0
+    ) -> tuple[list[bytes], bytes]:
+        """Returns each unit's identity file, and the roster file. The first units are command."""
+        rows = [
+            f"{unit.callsign},{'drone' if unit.is_drone else 'crew'},"
+            + ("command\n" if index < command_count else "\n")
+            for index, unit in enumerate(placements)
+        ]
         unit_list = self.output_directory / "units.csv"
-        unit_list.write_text("callsign,kind\n" + "".join(rows))
+        unit_list.write_text("callsign,kind,role\n" + "".join(rows))
         unit_directories = sorted(self.issue_records("enroll", unit_list).glob("*/"))
         identities = [(directory / "identity.key").read_bytes() for directory in unit_directories]
         return identities, (unit_directories[0] / "roster.bin").read_bytes()

@@ -25,21 +25,25 @@ def probe_fsync_forever(recorder: Recorder, directory: Path) -> None:
 
 
 def record_processor_load_forever(recorder: Recorder, machine_index: int) -> None:
-    """Records the share of each second in which the machine's processors were not idle."""
-    total, idle = read_processor_ticks()
+    """Records the busy share of the processors in each second, and the part of it that is steal."""
+    ticks = read_processor_ticks()
     while True:
         time.sleep(1)
-        previous_total, previous_idle = total, idle
-        total, idle = read_processor_ticks()
-        busy_share = 1 - (idle - previous_idle) / max(1, total - previous_total)
-        recorder.write_event("load", machine_index=machine_index, busy_share=round(busy_share, 3))
+        previous_ticks, ticks = ticks, read_processor_ticks()
+        total, idle, stolen = (new - old for new, old in zip(ticks, previous_ticks, strict=True))
+        recorder.write_event(
+            "load",
+            machine_index=machine_index,
+            busy_share=round(1 - idle / max(1, total), 3),
+            stolen_share=round(stolen / max(1, total), 3),
+        )
 
 
-def read_processor_ticks() -> tuple[int, int]:
-    """Returns all ticks since the boot, and the idle ones."""
+def read_processor_ticks() -> tuple[int, int, int]:
+    """Returns all ticks since the boot, the idle ones, and those that a virtual machine lost."""
     # User, nice, system, idle, iowait, irq, softirq and steal.
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    return sum(ticks), ticks[3] + ticks[4]
+    return sum(ticks), ticks[3] + ticks[4], ticks[7]
 
 
 def record_status_changes_forever(recorder: Recorder, handle: NodeHandle) -> None:

@@ -1,5 +1,6 @@
 """Counts what each check examined, and keeps examples of its violations."""
 
+from collections import Counter
 from dataclasses import dataclass, field
 
 MAX_EXAMPLE_COUNT = 8
@@ -13,6 +14,8 @@ class Findings:
     inconclusive: int = 0
     # The first example of each subject, so that one lasting fault does not hide the others.
     examples: dict[str, str] = field(default_factory=dict)
+    # The failures in each second since the start, of the checks that read a response.
+    failures_by_second: Counter[int] = field(default_factory=Counter)
 
     def count_failures(self) -> int:
         return self.violations + self.inconclusive
@@ -25,4 +28,5 @@ class Findings:
         self.checked += other.checked
         self.violations += other.violations
         self.inconclusive += other.inconclusive
+        self.failures_by_second.update(other.failures_by_second)
         self.examples = dict(sorted((other.examples | self.examples).items())[:MAX_EXAMPLE_COUNT])

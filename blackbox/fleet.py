@@ -31,7 +31,7 @@ class Fleet(Host):
         start_thread(self.forwarder.forward_forever)
         start_thread(record_resources_forever, recorder, self.handles)
 
-    def enroll_units(self, count: int) -> list[Device]:
+    def enroll_units(self, count: int, command_count: int = 0) -> list[Device]:
         """Spreads `count` units along a line, west to east. Every third is a drone."""
         placements = [
             self.place_device(
@@ -43,7 +43,7 @@ class Fleet(Host):
             for index in range(count)
         ]
         self.unit_count += count
-        identities, roster = self.authority.enroll_units(placements)
+        identities, roster = self.authority.enroll_units(placements, command_count)
         return [
             self.add_device(placement, identity, roster)
             for placement, identity in zip(placements, identities, strict=True)

@@ -4,6 +4,8 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from .findings import Findings
+from .messages.checks import MESSAGE_CHECK_NAMES, MessageChecker
+from .messages.mutations import list_view_mutations
 from .process_checks import check_processes
 from .record import NO_SEQUENCE, Entry, Event, Mark, Sample, read_events, read_samples
 from .verdict import CHECK_NAMES, UNIT_ID_COUNT, check_samples
@@ -15,17 +17,24 @@ SOAK_MINUTE_COUNT = 40
 
 
 def check_mutations(directory: Path) -> bool:
-    """`directory` holds the record of `faults`. Returns whether every mutation was reported."""
+    """`directory` holds the record of `faults` or `messages`. Returns whether all were reported."""
     events, samples = read_events(directory), list(read_samples(directory, range(UNIT_ID_COUNT)))
     world = World(events)
     baseline = apply_checks(world, samples)
     results = []
-    for check, description, mutate in list_entry_mutations(world, samples):
-        mutated = (mutate_sample(sample, mutate) for sample in samples)
-        results.append((check, description, apply_checks(world, mutated)))
-    for check, description, added_events in list_event_mutations(world):
-        results.append((check, description, apply_checks(World(events + added_events), [])))
-    is_passed = {check for check, _, _ in results} == set(CHECK_NAMES)
+    if world.events_by_kind["message"]:
+        expected_checks = set(MESSAGE_CHECK_NAMES)
+        for check, description, mutate_view in list_view_mutations(world):
+            views = [mutate_view(e) if e["kind"] == "message_view" else e for e in events]
+            results.append((check, description, apply_checks(World(views), [])))
+    else:
+        expected_checks = set(CHECK_NAMES) - set(MESSAGE_CHECK_NAMES)
+        for check, description, mutate in list_entry_mutations(world, samples):
+            mutated = (mutate_sample(sample, mutate) for sample in samples)
+            results.append((check, description, apply_checks(world, mutated)))
+        for check, description, added_events in list_event_mutations(world):
+            results.append((check, description, apply_checks(World(events + added_events), [])))
+    is_passed = {check for check, _, _ in results} == expected_checks
     for check, description, findings in results:
         count = findings[check].count_failures() - baseline[check].count_failures()
         is_passed &= count > 0
@@ -36,6 +45,7 @@ def check_mutations(directory: Path) -> bool:
 def apply_checks(world: World, samples: Iterable[Sample]) -> dict[str, Findings]:
     findings = check_samples(world, samples, world.holders.keys()).findings
     check_processes(world, findings)
+    MessageChecker(world, findings).check_views()
     return findings
 
 

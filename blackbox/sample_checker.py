@@ -46,6 +46,7 @@ class SampleChecker:
         findings.checked += 1
         if is_met:
             return
+        findings.failures_by_second[(sample.sent_ms - self.world.start_ms) // 1000] += 1
         window = f"{(sample.sent_ms - self.world.start_ms) // EXAMPLE_WINDOW_MS:06}"
         stalls = self.world.stalls
         if deadline_ms and stalls.overlaps(sample.sent_ms - deadline_ms, sample.received_ms):

@@ -14,6 +14,7 @@ from statistics import mean
 from typing import NamedTuple
 
 from .findings import Findings
+from .messages.checks import MESSAGE_CHECK_NAMES, MessageChecker
 from .picture_checks import PictureChecker
 from .power_loss import find_power_losses
 from .process_checks import check_processes, compute_minute_mean, group_readings
@@ -36,11 +37,13 @@ CHECK_NAMES = [
     "memory",
     "disk",
     "growth",
+    *MESSAGE_CHECK_NAMES,
 ]
 RESOURCE_REPORT_INTERVAL_MS = 5 * 60_000
 UNITS_PER_PROCESS = 75
 SATURATED_SHARE = 0.95
 MIN_FLOOD_RATE_HZ = 15_000
+TIMELINE_INTERVAL_S = 2
 
 
 class Outcome(NamedTuple):
@@ -65,6 +68,7 @@ def print_verdict(directory: Path, informational_checks: list[str]) -> int:
     print_percentiles(f"Times of {request_time_counts.total()} requests", request_time_counts)
     print_resources(world)
     print_conditions(world, events)
+    print_timeline(world, findings["delivery"].failures_by_second)
     binding = [result for name, result in findings.items() if name not in informational_checks]
     if any(result.violations for result in binding):
         print("FAILED")
@@ -88,6 +92,7 @@ def check_record(directory: Path, world: World) -> Outcome:
         for name, findings in outcome.findings.items():
             total.findings[name].merge(findings)
     check_processes(world, total.findings)
+    MessageChecker(world, total.findings).check_views()
     return total
 
 
@@ -124,6 +129,7 @@ def list_validity_problems(
             problems.append(f"{description} were too slow, or did not reach the protocol")
     required = ["delivery"]
     required += ["growth"] if any(each.get("is_soak") for each in by_kind["incident"]) else []
+    required += MESSAGE_CHECK_NAMES if by_kind["message"] else []
     required += ["marks"] if by_kind["conflict"] else []
     required += ["withdrawn_keys", "exclusion"] if by_kind["revocation"] else []
     return problems + [f"{name} checked nothing" for name in required if not findings[name].checked]
@@ -187,6 +193,24 @@ def print_conditions(world: World, events: list[Event]) -> None:
         )
     if lost_count := sum(event["count"] for event in world.events_by_kind["transit_loss"]):
         print(f"Datagrams lost or reordered inside the checker: {lost_count}")
+
+
+def print_timeline(world: World, late_counts: Counter[int]) -> None:
+    """Prints the late entries of each interval of a full-size run, beside its load."""
+    if not late_counts or not world.events_by_kind["airtime"]:
+        return
+    shares: dict[tuple[str, int], list[float]] = defaultdict(list)
+    columns = [("airtime", "utilization"), ("load", "busy_share"), ("load", "stolen_share")]
+    for kind, field in columns:
+        for event in world.events_by_kind[kind]:
+            index = (event["time_ms"] - world.start_ms) // (1000 * TIMELINE_INTERVAL_S)
+            shares[field, index].append(event.get(field, 0))
+    print("Second  Late entries  Airtime  Processors  Steal")
+    for index in sorted({second // TIMELINE_INTERVAL_S for second in late_counts}):
+        start_s = index * TIMELINE_INTERVAL_S
+        count = sum(late_counts[start_s + offset] for offset in range(TIMELINE_INTERVAL_S))
+        airtime, load, steal = (mean(shares[field, index] or [0]) for _, field in columns)
+        print(f"{start_s:6} {count:13} {airtime:8.0%} {load:11.0%} {steal:6.0%}")
 
 
 def print_percentiles(description: str, counts: Counter[int]) -> None:

@@ -20,5 +20,9 @@ A sentence without a fix that follows its report, which was ignored with one rec
 | Narrow it, and survey on a second | Another's DTM before the choice still refuses the own receiver |
 | **A connection for each listed receiver, once there are two** | Chosen. Each has its own datum, so one on NAD27 yields to one on WGS 84. |
 
-Until a receiver's connection delivers, or if it is behind another gpsd, its reports count without sentences. Only the read receiver's datum is stored across a restart.
+Until a receiver's connection delivers, its reports count without sentences. Only the read receiver's datum is stored across a restart.
 Tests: `sentence_counts_only_for_its_own_receiver_while_gpsd_serves_several`, `gpsd_receiver_on_another_datum_yields_to_one_on_wgs84`, and `test_second_gpsfake_receiver_costs_neither_height_nor_fix` with gpsd 3.22.
+
+**Behind another gpsd** that ignored every sentence, even of a single receiver: gpsd 3.22 parses the sentences that the first daemon passes on, and reports them again under the
+daemon's address, so one receiver counted as two. That echo is now dropped. With several receivers, a sentence counts for the report with its time and position, and a 2D GSA for all.
+Connecting to the first daemon instead was rejected, because its address is relative to the second. Test: `sentences_count_for_a_receiver_behind_another_gpsd`.

@@ -37,16 +37,32 @@ Chunking every response broke a client that reads `Content-Length`. So one of up
 
 Holding the documents as structures, and not as JSON, gained only 1 MiB of the expected 5.
 
+## Freed memory that glibc retains
+
+The test later peaked at 66 MiB under load. glibc raises its mapping threshold to the size of the largest freed mapping. Large
+temporary buffers then come from each thread's arena, which keeps them resident after they are freed. The options were compared with
+a test build, up to eleven runs at once on six cores. The live heap was not profiled again.
+
+| Option | Runs | HTTP (MiB) | CoT (MiB) | Verdict |
+| --- | --- | --- | --- | --- |
+| glibc's defaults | 5 | 60 to 62 | 63 to 70 | |
+| The same, beside six busy loops | 5 | 62 to 64 | 61 to 65 | |
+| `M_MMAP_THRESHOLD` fixed at 128 KiB | 7 | 51 to 55 | 55 to 61 | Chosen. Its CPU cost was not measured |
+| The same, beside six busy loops | 5 | 52 to 55 | 54 to 55 | |
+| One arena | 2 | 57 to 58 | 58 to 61 | Gains less |
+| One arena and 128 KiB | 7 | 53 to 57 | 54 to 58 | The protocol would share a lock with the low-priority verifiers, which risks priority inversion |
+| One arena and 32 KiB | 3 | 54 to 57 | 56 to 60 | No further gain |
+
 ## Results
 
 Peak resident memory, with 5,000 units that are all overdue, and clients that read 160 kbit/s.
 
 | Clients | Build | MiB |
 | --- | --- | --- |
-| None | Release | 42 to 44 |
-| 64 HTTP, on four paths | Test | 54 |
-| 16 CoT | Test | 54 |
-| Both | Release | 62 to 63 |
+| 64 HTTP, on four paths | Test | 51 to 55 |
+| 16 CoT | Test | 54 to 61 |
+| None | An earlier release build, with glibc's defaults | 42 to 44 |
+| Both | The same | 62 to 63 |
 
 These units are silent. Running ones add up to 7 MB of tables, their tracks and the protocol's state, which was not measured, so
 both kinds of client beside a large running fleet can still pass 64 MiB.

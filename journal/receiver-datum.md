@@ -12,3 +12,7 @@ Found by models that did not write the code, with mock sources against unchanged
 
 **Regression**, found by a model that tested the fix on running nodes: a receiver set to NAD83 was refused, although that is within
 about 2 m of WGS 84. It is now read, through gpsd and as DTM's code NAR. The same tests cover it.
+
+**Through gpsd** the query now goes as `?DEVICE` with `hexdata`, once gpsd names the driver; before that it is refused. The answer precedes the third fix, from which positions count.
+Test: `test_receiver_behind_gpsd_is_asked_for_its_datum`. A receiver that answers nothing sends the same bytes as one on WGS 84 until its first DTM. Waiting 30 s for that would
+leave every receiver without DTM, which is most, without a position for 30 s after each start, so it stays a known issue.

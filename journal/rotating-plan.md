@@ -32,4 +32,4 @@ inflate the range between crews.
 With 30% of the links blocked, covering every unit takes 18 or 19 members. The stream times 18 members times 1.9 for repeats is 60% of the channel before overhead
 and uplinks, and the surveys that the plan needs arrive after the warm-up has ended. A smaller cover needs either
 all drones as candidates in each round, which ends the rotation, or a search that small differences in the picture
-would derail. Neither was built.
+would derail. [The search for forwarders](forwarder-search.md) tried both.

@@ -91,8 +91,8 @@ DEFENCES = [
         {"fork": "accountability"},
     ),
     Defence(
-        "tips",
-        (Edit(f"{PROTO}/tasks/fork_search.rs", "compare_tips", "return false;"),),
+        "fingerprints",
+        (Edit(f"{PROTO}/tasks/forks/fingerprints.rs", "compare", "return;"),),
         {"across-partition": "accountability"},
     ),
     Defence(
@@ -104,6 +104,11 @@ DEFENCES = [
                 "set_entry",
                 "if update.update().report.fix.is_some_and(|fix| now_ms - fix.time_ms > 3000)"
                 "{ *self.get_unit_mut(key.unit) = None; }",
+            ),
+            Edit(
+                f"{REPLICA}/replica/runs.rs",
+                "show_run",
+                "if is_outdated { return self.show_run(time, bundle, run_index, false, outputs); }",
             ),
         ),
         {"replay": "monotonicity"},
@@ -121,10 +126,15 @@ DEFENCES = [
         (
             Edit(
                 f"{DISSEMINATION}/plan.rs",
-                "compute_plan",
-                "if round > 0 { return self.compute_plan(0); }",
+                "compute_next_plan",
+                "if round > 0 { return self.compute_next_plan(0, previous); }",
             ),
-            Edit(f"{DISSEMINATION}/tasks/origin.rs", "is_lost", "return false;"),
+            Edit(
+                f"{DISSEMINATION}/tasks/origin.rs",
+                "await_bundle",
+                "self.step = Step::Done; return;",
+            ),
+            Edit(f"{DISSEMINATION}/tasks/collector.rs", "get_backup_ms", "return 1 << 30;"),
             Edit(f"{DISSEMINATION}/tasks/puller.rs", "add_offers", "return;"),
         ),
         {"blackhole": "delivery", "censor": "delivery"},

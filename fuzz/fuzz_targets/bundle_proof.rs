@@ -55,7 +55,12 @@ fn sign_log(identity: &Identity, is_honest: bool) -> Vec<Vec<u8>> {
             _ => None,
         };
         let survey = None;
-        let preamble = Preamble { checkpoint, survey }.into_boxed();
+        let preamble = Preamble {
+            checkpoint,
+            survey,
+            ..Preamble::default()
+        }
+        .into_boxed();
         let (certificate, slot) = (identity.certificate.clone(), FIRST_SLOT + index as u64);
         let update =
             HashedUpdate::open_run(&certificate, slot, Report::default(), preamble.as_deref());

@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use firemesh_interop::mavlink::{
-    AutopilotMonitor, MavMessage, MavlinkDecoder, MavlinkReader, MessageReadError,
+    AutopilotMonitor, FlightMonitor, MavMessage, MavlinkDecoder, MavlinkReader, MessageReadError,
+    decode_adsb_vehicle, decode_estimate,
 };
 use firemesh_types::Monotonic;
 use mavlink::{MavHeader, MavlinkVersion, Message};
@@ -28,12 +29,15 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<TimedPayload>, &[u8])| {
         component_id: 1,
         sequence: 0,
     };
-    let mut monitor = AutopilotMonitor::new(1);
+    let (mut monitor, mut flight) = (AutopilotMonitor::new(1), FlightMonitor::default());
     for (delay_steps, message_id, payload) in messages {
         now = now + Duration::from_millis(20) * delay_steps.into();
         if let Ok(message) = MavMessage::parse(MavlinkVersion::V2, message_id.into(), payload) {
             monitor.identify_source(now, header, &message);
             decoder.decode_message(now, header, &message);
+            flight.observe_message(now, &message, decode_estimate(header, 1, &message));
+            flight.get_phase(now);
+            decode_adsb_vehicle(&message);
         }
     }
 });

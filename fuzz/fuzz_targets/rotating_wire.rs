@@ -3,25 +3,29 @@
 #![no_main]
 
 use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags, is_unsigned};
-use firemesh_dissemination::wire::item::{Item, Tips};
+use firemesh_dissemination::wire::item::Item;
 use firemesh_dissemination::wire::parity::{MAX_UNKNOWN_SYMBOL_COUNT, count_symbols, solve_items};
-use firemesh_dissemination::wire::poll::Poll;
 use firemesh_dissemination::wire::request::Envelope;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_fuzz::fleet::{FIRST_SLOT, FLEET, START_MS};
 use firemesh_link::frame::{FrameKind, HEADER_BYTES, Header, Stamp};
+use firemesh_proto::wire::fingerprints::Fingerprints;
 use firemesh_proto::wire::inventory::Inventory;
-use firemesh_replica::coverage::Coverage;
+
 use firemesh_types::UnitId;
 
 const KEY: [u8; 16] = [0; 16];
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(Item::Notice(notice)) = Item::decode(bytes) {
-        Tips::decode(notice.content);
-        Inventory::decode(notice.content);
-        if let Some(coverage) = Coverage::decode(notice.content) {
-            assert_eq!(Coverage::decode(&coverage.encode()), Some(coverage));
+        if let Some(fingerprints) = Fingerprints::decode(notice.content) {
+            assert_eq!(
+                Fingerprints::decode(&fingerprints.encode()),
+                Some(fingerprints)
+            );
+        }
+        if let Some(inventory) = Inventory::decode(notice.content) {
+            assert_eq!(Inventory::decode(&inventory.encode()), Some(inventory));
         }
     }
     check_frame(bytes);
@@ -37,14 +41,8 @@ fn check_frame(frame: &[u8]) -> Option<()> {
                 uplink.read_bundle(FLEET.honest[0].certificate.clone())
             };
             let bundle = read_bundle(frame)?;
-            let encoded = Uplink::encode(&bundle, false, &[KEY]);
+            let encoded = Uplink::encode(&bundle, false, None, &[KEY]);
             assert_eq!(read_bundle(&encoded), Some(bundle));
-        }
-        FrameKind::Poll => {
-            let (stamp, body) = Stamp::decode(body)?;
-            let poll = Poll::decode(body, FIRST_SLOT)?;
-            let body = &poll.encode(sender, stamp)[HEADER_BYTES + Stamp::BYTES..];
-            assert_eq!(Poll::decode(body, FIRST_SLOT), Some(poll));
         }
         FrameKind::Broadcast if is_unsigned(frame) => {
             let (stamp, body) = Stamp::decode(body)?;
@@ -68,9 +66,6 @@ fn check_frame(frame: &[u8]) -> Option<()> {
         FrameKind::Request => {
             let read_request = |frame| Envelope::decode(frame, START_MS)?.read_request(FIRST_SLOT);
             let request = read_request(frame)?;
-            if let Some(filter) = &request.records {
-                filter.is_missing(u64::MAX);
-            }
             let mut encoded = request.encode(sender, sender, START_MS, &KEY);
             if request.is_signed {
                 encoded.extend([0; 64]);

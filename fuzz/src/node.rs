@@ -42,6 +42,7 @@ impl Node {
                 counter: read_file(StateFile::Counter),
                 records: read_file(StateFile::Records),
                 heads: read_file(StateFile::Heads),
+                messages: read_file(StateFile::Messages),
                 history_segments: history_segments.collect(),
                 picture: Vec::new(),
             },

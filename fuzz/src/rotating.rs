@@ -7,20 +7,23 @@ use std::sync::Arc;
 use arbitrary::Arbitrary;
 use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, ReceiverTags};
 use firemesh_dissemination::wire::item::{
-    NoticeKind, Tips, compute_item_id, encode_fragments, encode_notice,
+    NoticeKind, compute_item_id, encode_fragments, encode_notice,
 };
 use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_dissemination::wire::poll::Poll;
-use firemesh_dissemination::wire::request::{RecordFilter, Request};
+use firemesh_dissemination::wire::request::Request;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
+use firemesh_link::receipts::{MAX_RECEIPT_COUNT, Receipt};
 use firemesh_link::token_chain::TokenChain;
 use firemesh_log::aggsig::{Signature, add_signatures};
 use firemesh_log::{Bundle, Identity, Scheme, Seal, encode_bundle, encode_bundle_proof};
-use firemesh_proto::wire::record::encode_record_frame;
+use firemesh_proto::wire::fingerprints::{FingerprintGroup, Fingerprints, RunSpan};
+use firemesh_proto::wire::inventory::{BundleList, Inventory};
+use firemesh_proto::wire::sync_frame::{compute_request_tag, encode_sync_frame};
 use firemesh_replica::coverage::Coverage;
 use firemesh_replica::item::encode_bundle_item;
-use firemesh_sync::records::RecordDigest;
+use firemesh_sync::{State, Summary, SyncMessage};
 use firemesh_types::{KeyId, RadioProfile, Slot, UnitId};
 
 use crate::fleet::{FLEET, get_unit, move_near, to_slot};
@@ -55,6 +58,8 @@ pub enum RotatingAction {
     Request(RequestPlan),
     /// Sends one of the authority's records in a frame of its own.
     Record(u8),
+    /// Sends any message of reconciliation. A request gets the time and the tag for that honest node.
+    Sync(u8, Vec<u8>),
 }
 
 #[derive(Arbitrary, Debug, Default)]
@@ -71,7 +76,7 @@ pub struct BroadcastPlan {
     cadence: u8,
     flags: [bool; 2],
     sensor_reports: u32,
-    receipts: Vec<u16>,
+    receipts: Vec<(u8, u16, u16)>,
     skipped_token_count: u8,
     /// Applied before the frame is signed.
     patches: Vec<Patch>,
@@ -80,11 +85,10 @@ pub struct BroadcastPlan {
 #[derive(Arbitrary, Debug)]
 struct DigestPlan {
     items: Vec<(u8, bool)>,
-    records: [u32; 4],
+    states: [(u32, u32, u16); 7],
     silent_lag: u32,
     range_codes: [u8; 3],
-    first_unknown_unit: u8,
-    urgent_counts: [u16; 2],
+    head_count: u16,
 }
 
 #[derive(Arbitrary, Debug, Default)]
@@ -105,8 +109,6 @@ pub struct RequestPlan {
     delivery_eighths: u8,
     items: Vec<u8>,
     symbol_counts: Vec<(u8, u32)>,
-    record_salt: Option<u8>,
-    heads: BTreeMap<u8, u32>,
 }
 
 #[derive(Arbitrary, Debug)]
@@ -121,9 +123,9 @@ enum ItemPlan {
     Proof(u8, Vec<u8>),
     Evidence(u8),
     /// The age and the length of the slots, and which units are held in all of them.
-    Coverage(u8, u8, Vec<bool>, Vec<Patch>),
+    Inventory(u8, u8, Vec<bool>, Vec<Patch>),
     /// By unit: the slot, and the fingerprint.
-    Tips(BTreeMap<u8, (u64, u16)>),
+    Fingerprints(BTreeMap<u8, (u64, u16)>),
 }
 
 impl Rogue for RotatingRogue {
@@ -148,20 +150,44 @@ impl Rogue for RotatingRogue {
             } => {
                 let bundle = sign_runs([(&self.identity, plan)], subtract_age(slot, *age))?;
                 let keys = collectors.map(|node| self.derive_send_key(node).1);
-                vec![Uplink::encode(&bundle, *is_flooded, &keys)]
+                vec![Uplink::encode(
+                    &bundle,
+                    *is_flooded,
+                    Some(scene.now_ms as u16),
+                    &keys,
+                )]
             }
             RotatingAction::Poll { age, received } => {
                 let poll = Poll {
                     slot: slot - Slot::from(*age),
+                    round_trip_ms: Some((*age).into()),
                     received: received.iter().map(|&unit| UnitId(unit.into())).collect(),
                 };
-                vec![poll.encode(sender, self.take_stamp(0, scene.now_ms))]
+                let broadcast = Broadcast {
+                    polls: vec![poll],
+                    is_probe: true,
+                    ..Broadcast::default()
+                };
+                vec![broadcast.encode_unsigned(sender, self.take_stamp(0, scene.now_ms))]
             }
             RotatingAction::Broadcast(plan) => self.build_broadcasts(plan, scene),
             RotatingAction::Request(plan) => vec![self.build_request(plan, scene)],
             RotatingAction::Record(index) => {
                 let record = select_element(&FLEET.records, *index)?;
-                vec![encode_record_frame(sender, &record.encode(), 0)]
+                let fragments = encode_fragments(false, &record.encode(), FRAGMENT_BYTES);
+                (fragments.iter())
+                    .map(|bytes| encode_sync_frame(sender, &SyncMessage::Fragment(bytes), 0))
+                    .collect()
+            }
+            RotatingAction::Sync(target, bytes) => {
+                let (mut message, (holder, key)) =
+                    (SyncMessage::decode(bytes)?, self.derive_send_key(*target));
+                if let SyncMessage::Request(request) = &mut message {
+                    (request.holder, request.time) =
+                        (holder, request.time.and(Some(scene.now_ms as u16)));
+                }
+                let tag = compute_request_tag(&key, scene.now_ms, &message);
+                vec![encode_sync_frame(sender, &message, tag)]
             }
         };
         // No radio carries a longer one.
@@ -192,7 +218,11 @@ impl RotatingRogue {
                 is_busy: plan.flags[0],
                 is_flooded: plan.flags[1],
                 sensor_reports: plan.sensor_reports,
-                receipts: plan.receipts.clone(),
+                receipts: (plan.receipts.iter().take(MAX_RECEIPT_COUNT))
+                    .map(|&(unit, sequence, mask)| {
+                        Receipt::new(UnitId(unit.into()), sequence, mask)
+                    })
+                    .collect(),
                 digest: plan.digest.as_ref().map(|plan| plan.build_digest(&known)),
                 items: Vec::from_iter(item.as_deref()),
                 parity: (plan.parity.as_ref())
@@ -225,13 +255,6 @@ impl RotatingRogue {
             symbol_counts: (plan.symbol_counts.iter())
                 .map(|&(age, count)| (slot - Slot::from(age), count as usize))
                 .collect(),
-            records: plan.record_salt.map(|salt| RecordFilter::new(&[], salt)),
-            hop_key_epoch: plan.delivery_eighths.into(),
-            certificates: plan.record_salt.map(|salt| RecordFilter::new(&[], salt)),
-            heads: (plan.heads.iter())
-                .map(|(&unit, &head)| (UnitId(unit.into()), move_near(head.into(), slot)))
-                .collect(),
-            certificate_bounds: (plan.heads.keys().map(|&unit| UnitId(unit.into()))).collect(),
         };
         let (target, key) = self.derive_send_key(plan.target);
         let time_ms = scene.now_ms + i64::from(plan.time_offset_ms);
@@ -286,33 +309,43 @@ impl RotatingRogue {
                     get_bundle(index)?,
                 )]
             }
-            ItemPlan::Coverage(age, length, units, patches) => {
+            ItemPlan::Inventory(age, length, units, patches) => {
                 let start = slot - Slot::from(*age);
                 let slots = start..start + 1 + Slot::from(*length);
                 let intervals = (units.iter())
                     .map(|is_held| Vec::from_iter(is_held.then(|| slots.clone())))
                     .collect();
-                let content = apply_patches(&Coverage { slots, intervals }.encode(), patches);
-                vec![encode_notice(
-                    &self.identity,
-                    slot,
-                    NoticeKind::Coverage,
-                    &content,
-                )]
+                let inventory = Inventory {
+                    coverage: Coverage { slots, intervals },
+                    bundles: (age % 2 == 1).then(|| BundleList::new(0, std::iter::empty())),
+                };
+                let kind =
+                    [NoticeKind::GapInventory, NoticeKind::Inventory][usize::from(length % 2)];
+                let content = apply_patches(&inventory.encode(), patches);
+                vec![encode_notice(&self.identity, slot, kind, &content)]
             }
-            ItemPlan::Tips(tips) => {
-                let tips = tips.iter().map(|(&unit, &(tip_slot, fingerprint))| {
-                    (to_key(unit), move_near(tip_slot >> 3, slot), fingerprint)
+            ItemPlan::Fingerprints(runs) => {
+                let groups = runs.iter().map(|(&unit, &(run_slot, fingerprint))| {
+                    let last_slot = move_near(run_slot >> 3, slot);
+                    let span = RunSpan {
+                        key: to_key(unit),
+                        last_slot,
+                        first_slot: last_slot.saturating_sub(run_slot % 4),
+                    };
+                    FingerprintGroup {
+                        fingerprints: vec![(span, fingerprint % 4096)],
+                        digest: [0; 16],
+                    }
                 });
-                let tips = Tips {
+                let fingerprints = Fingerprints {
                     salt: 0,
-                    tips: tips.collect(),
+                    groups: groups.collect(),
                 };
                 vec![encode_notice(
                     &self.identity,
                     slot,
-                    NoticeKind::Tips,
-                    &tips.encode(),
+                    NoticeKind::Fingerprints,
+                    &fingerprints.encode(),
                 )]
             }
         })
@@ -359,25 +392,23 @@ impl RotatingRogue {
 
 impl DigestPlan {
     fn build_digest(&self, known: &[Vec<u8>]) -> Digest {
-        let [hop_key_epoch, perimeter_version, count, checksum] = self.records;
         let find_item = |&(index, is_pushed): &(u8, bool)| {
             Some((compute_item_id(select_element(known, index)?), is_pushed))
         };
         Digest {
             items: self.items.iter().filter_map(find_item).collect(),
             queued_count: 0,
-            records: RecordDigest {
-                hop_key_epoch,
-                perimeter_version,
-                count,
-                checksum,
-            },
-            head_count: self.urgent_counts[0],
-            silent_lag: self.silent_lag.into(),
             range_codes: self.range_codes,
-            urgent_counts: self.urgent_counts,
-            first_unknown_unit: UnitId(self.first_unknown_unit.into()),
-            certificate_checksum: checksum as u8,
+            sync: Summary {
+                salt: 0,
+                states: (self.states).map(|(version, count, checksum)| State {
+                    version,
+                    count,
+                    checksum,
+                }),
+                head_count: self.head_count,
+                silent_lag: self.silent_lag.into(),
+            },
         }
     }
 }

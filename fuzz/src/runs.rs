@@ -5,12 +5,16 @@ use std::sync::Arc;
 
 use arbitrary::Arbitrary;
 use firemesh_log::{
-    Bundle, Certificate, Checkpoint, HashedUpdate, Link, MAX_RUN_LENGTH, MAX_UNHEARD_COUNT,
-    Preamble, Run, Seal, Survey, Update, aggsig,
+    Bundle, Certificate, Checkpoint, Extension, HashedUpdate, Link, MAX_RUN_LENGTH,
+    MAX_RUN_RECEIPT_COUNT, MAX_UNHEARD_COUNT, Preamble, Run, RunReceipt, Seal, Survey, Update,
+    aggsig,
 };
-use firemesh_types::{Fix, Report, Slot, UnitId, UnixMs};
+use firemesh_types::{DeviceHealth, Fix, ReceiptState, Report, Slot, UnitHealth, UnitId, UnixMs};
 
 use crate::fleet::{FIRST_SLOT, FLEET};
+
+/// The version, the neighbours, the loss and the battery.
+type HealthFields = ([u8; 3], Option<u16>, [Option<u8>; 2]);
 
 #[derive(Arbitrary, Debug, Default)]
 pub struct RunPlan {
@@ -28,6 +32,10 @@ pub enum RunStart {
         checkpoint: Option<(u8, [u8; 16])>,
         /// The range codes and the unheard units.
         survey: Option<([u8; 2], BTreeSet<u8>)>,
+        max_used_slot: Option<Slot>,
+        /// A byte of the order's id, and whether it is acknowledged.
+        receipts: Vec<(u8, bool)>,
+        health: Option<HealthFields>,
     },
     /// As in a linked log: the distance to the previous update and its hash, if there is one.
     Linked(Option<(u8, [u8; 16])>),
@@ -90,10 +98,17 @@ impl RunPlan {
 
 impl RunStart {
     fn build_preamble(&self) -> Option<Box<Preamble>> {
-        let Self::Preamble { checkpoint, survey } = self else {
+        let Self::Preamble {
+            checkpoint,
+            survey,
+            max_used_slot,
+            receipts,
+            health,
+        } = self
+        else {
             return None;
         };
-        let checkpoint = checkpoint.map(|(slot_count, digest)| match slot_count % 128 {
+        let checkpoint = checkpoint.map(|(slot_count, digest)| match slot_count % 126 {
             0 => Checkpoint::SEGMENT_START,
             slot_count => Checkpoint { slot_count, digest },
         });
@@ -103,7 +118,31 @@ impl RunStart {
                 .map(|&unit| UnitId(unit.into()))
                 .collect(),
         });
-        Preamble { checkpoint, survey }.into_boxed()
+        let receipts = (receipts.iter().take(MAX_RUN_RECEIPT_COUNT)).map(|receipt| RunReceipt {
+            order: [receipt.0; 8],
+            state: [ReceiptState::Received, ReceiptState::Acknowledged][usize::from(receipt.1)],
+        });
+        let health = health.map(|(version, neighbour_count, percents)| {
+            let [loss_percent, battery_percent] = percents.map(|percent| Some(percent? % 101));
+            UnitHealth {
+                device: DeviceHealth {
+                    version,
+                    battery_percent,
+                },
+                neighbour_count,
+                loss_percent,
+            }
+        });
+        Preamble {
+            extension: Extension {
+                receipts: receipts.collect(),
+                health,
+            },
+            checkpoint,
+            survey,
+            max_used_slot: *max_used_slot,
+        }
+        .into_boxed()
     }
 }
 

@@ -5,6 +5,7 @@ import json
 import operator
 import os
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -17,6 +18,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 FIREMESH = REPOSITORY / "target/release/firemesh"
 API_PORT = 17600
 MARKUP_CALLSIGN = "<b>Crew & 'Co'</b>"
+UNIT_LIST = f"callsign,kind\nAlpha,drone\nBravo,drone\n{MARKUP_CALLSIGN},crew\n"
 
 
 def format_sentence(body):
@@ -31,6 +33,11 @@ def format_epoch(time_s, north_minutes):
         f"GPRMC,{clock}.00,A,{position},3.89,0.00,{date},,,A",
     ]
     return "".join(map(format_sentence, bodies))
+
+
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as reservation:
+        return reservation.getsockname()[1]
 
 
 def wait_until(probe, timeout_s=25):
@@ -63,15 +70,14 @@ class Node:
 
 
 class Fleet:
-    """The drones Alpha and Bravo and one crew, as units 0, 1 and 2."""
+    """By default the drones Alpha and Bravo and one crew, as units 0, 1 and 2."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, unit_list=UNIT_LIST):
         self.directory = directory
         self.processes = []
         self.is_closed = threading.Event()
         subnet = ".".join(str(byte) for byte in (os.getpid() % 65536).to_bytes(2, "big"))
         self.hosts = [f"127.{subnet}.{number}" for number in (2, 3, 4)]
-        unit_list = f"callsign,kind\nAlpha,drone\nBravo,drone\n{MARKUP_CALLSIGN},crew\n"
         (directory / "units.csv").write_text(unit_list)
         for arguments in ("init authority", "enroll authority units.csv --output units"):
             subprocess.run([FIREMESH, "authority", *arguments.split()], cwd=directory, check=True)

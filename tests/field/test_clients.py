@@ -2,26 +2,32 @@
 
 import asyncio
 import configparser
+import contextlib
 import datetime
 import itertools
 import json
 import math
-import socket
+import os
 import subprocess
 import time
+import tty
 from xml.etree import ElementTree
 
 import pytak
 import pytest
-from conftest import API_PORT, FIREMESH, MARKUP_CALLSIGN, REPOSITORY, format_epoch, format_sentence
+from conftest import (
+    API_PORT,
+    FIREMESH,
+    MARKUP_CALLSIGN,
+    REPOSITORY,
+    find_free_port,
+    format_epoch,
+    format_sentence,
+    wait_until,
+)
 from pymavlink import mavutil
 
 SCHEMA_DIRECTORY = REPOSITORY.parent / "shared/samples/cot"
-
-
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as reservation:
-        return reservation.getsockname()[1]
 
 
 def test_track_from_gpsfake_reaches_a_peer(fleet):
@@ -112,6 +118,27 @@ def test_second_gpsfake_receiver_costs_neither_height_nor_fix(fleet, body):
         unit = alpha.wait_until_live("Alpha")
         assert (unit["latitude_deg"], unit["altitude_hae_m"]) == (44.06667, 1108)
         time.sleep(0.2)
+
+
+def test_receiver_behind_gpsd_is_asked_for_its_datum(fleet):
+    """The receiver is on NAD27, and says so only when asked."""
+    controller, device = os.openpty()
+    tty.setraw(device)
+    os.set_blocking(controller, False)
+    os.chmod(os.ttyname(device), 0o666)
+    port = find_free_port()
+    fleet.start_process(["gpsd", "-N", "-n", "-S", str(port), os.ttyname(device)])
+    alpha = fleet.start_node(0, f"position.gpsd.link = 'tcp:127.0.0.1:{port}'")
+    deadline = time.monotonic() + 40
+    while "datum" not in str(alpha.fetch_json("status").get("position_source")):
+        assert time.monotonic() < deadline
+        assert not alpha.find_live_unit("Alpha"), "a NAD27 position counted as WGS 84"
+        time.sleep(1 - time.time() % 1)
+        text = format_epoch(round(time.time()), 4)
+        with contextlib.suppress(BlockingIOError):
+            if b"GPQ,DTM" in os.read(controller, 4096):
+                text = format_sentence("GPDTM,NAS,,0.0050,N,0.0600,E,0.0,W84") + text
+        os.write(controller, text.encode())
 
 
 class Autopilot:
@@ -270,3 +297,67 @@ def test_pytak_receives_valid_events(fleet, key, scheme):
     for document, schema_name in documents:
         command = ["xmllint", "--noout", "--nonet", "--schema", SCHEMA_DIRECTORY / schema_name, "-"]
         subprocess.run(command, input=document, check=True)
+
+
+async def exchange_beacon(url, event_type, emergency_attributes):
+    """Sends an event as ATAK's beacon does, and returns the node's next emergency event."""
+    parser = configparser.ConfigParser()
+    parser["pytak"] = {"COT_URL": url}
+    reader, writer = await pytak.protocol_factory(parser["pytak"])
+    worker = pytak.RXWorker(asyncio.Queue(), parser["pytak"], reader)
+
+    async def read_event(uid):
+        while (event := ElementTree.fromstring(await worker.readcot())).get("uid") != uid:
+            pass
+        return event
+
+    if event_type == "b-a-o-can":
+        await read_event("firemesh-emergency-2")
+    event = pytak.gen_cot_xml(uid="ANDROID-1-9-1-1", cot_type=event_type)
+    ElementTree.SubElement(event.find("detail"), "emergency", emergency_attributes).text = "Sam"
+    await pytak.TXWorker(asyncio.Queue(), parser["pytak"], writer).send_data(
+        pytak.DEFAULT_XML_DECLARATION + b"\n" + ElementTree.tostring(event)
+    )
+    return await read_event("firemesh-emergency-2")
+
+
+async def exchange_marker(url):
+    """Sends a marker as ATAK's point dropper does, and returns the node's event for its zone."""
+    parser = configparser.ConfigParser()
+    parser["pytak"] = {"COT_URL": url}
+    reader, writer = await pytak.protocol_factory(parser["pytak"])
+    marker = pytak.gen_cot_xml(lat=44.1, lon=-121.3, uid="marker-1", cot_type="b-m-p-s-m")
+    ElementTree.SubElement(marker.find("detail"), "contact", callsign="Spot fire <1>")
+    await pytak.TXWorker(asyncio.Queue(), parser["pytak"], writer).send_data(
+        ElementTree.tostring(marker)
+    )
+    worker = pytak.RXWorker(asyncio.Queue(), parser["pytak"], reader)
+    while b'uid="firemesh-zone-' not in (event := await worker.readcot()):
+        pass
+    return ElementTree.fromstring(event)
+
+
+def test_marker_from_pytak_becomes_a_spot_fire_and_comes_back(fleet):
+    address = f"{fleet.hosts[0]}:18087"
+    config = fleet.start_serial_receiver(4.0) + f"output.cot.tcp_listen = '{address}'"
+    alpha = fleet.start_node(0, config)
+    alpha.wait_until_live("Alpha")
+    event = asyncio.run(asyncio.wait_for(exchange_marker(f"tcp://{address}"), 20))
+    assert event.find("detail/contact").get("callsign").startswith("Spot fire <1> [until ")
+    (zone,) = alpha.fetch_json("zones")["features"]
+    assert zone["geometry"] == {"type": "Point", "coordinates": [-121.3, 44.1]}
+
+
+def test_beacon_from_pytak_raises_and_cancels_the_emergency_of_a_unit_without_a_fix(fleet):
+    address = f"{fleet.hosts[2]}:18087"
+    crew = fleet.start_node(2, f"output.cot.tcp_listen = '{address}'")
+    wait_until(lambda: crew.fetch_json("status"))
+    for event_type, attributes in [
+        ("b-a-o-tbl", {"type": "911 Alert"}),
+        ("b-a-o-can", {"cancel": "true"}),
+    ]:
+        exchange = exchange_beacon(f"tcp://{address}", event_type, attributes)
+        assert asyncio.run(asyncio.wait_for(exchange, 20)).get("type") == event_type
+    (emergency,) = crew.fetch_json("messages")["emergencies"]
+    assert emergency["text"].startswith("911 Alert from Sam")
+    assert emergency["cancelled_by"]["callsign"] == MARKUP_CALLSIGN

@@ -96,6 +96,7 @@ impl Node {
             trust: Trust::Trusted,
             suspicion: None,
             is_from_before_restart: false,
+            age_offset_ms: 0,
         })
     }
 
@@ -152,9 +153,12 @@ impl Node {
         self.heard_times
             .retain(|_, heard_time| now - *heard_time < NEIGHBOUR_TIMEOUT);
         let neighbours: Vec<UnitId> = self.heard_times.keys().copied().collect();
-        let get_weight = |unit: &UnitId| match self.boot.roster.certificates[unit.to_index()].kind {
-            UnitKind::Crew => 1,
-            UnitKind::Drone => u32::from(self.tuning.drone_weight),
+        let get_weight = |unit: &UnitId| match self.boot.roster.certificates[unit.to_index()]
+            .kind
+            .is_long_range()
+        {
+            false => 1,
+            true => u32::from(self.tuning.drone_weight),
         };
         neighbours
             .choose_weighted(&mut self.rng, get_weight)

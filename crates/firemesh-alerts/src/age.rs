@@ -7,12 +7,18 @@ use firemesh_types::{PictureEntry, UnixMs};
 /// A fix counts as no younger than the end of the slot that carries it.
 pub fn compute_fix_age_ms(entry: &PictureEntry, slot_ms: u32, now_ms: UnixMs) -> Option<u64> {
     let slot_end_ms = compute_slot_start_ms(entry, slot_ms)?.checked_add(slot_ms.into())?;
-    compute_elapsed_ms(entry.report.fix?.time_ms.min(slot_end_ms), slot_ms, now_ms)
+    let time_ms = entry.report.fix?.time_ms.min(slot_end_ms);
+    compute_elapsed_ms(entry, time_ms, slot_ms, now_ms)
 }
 
 /// Returns the time since the unit made the entry's update, or `None` if that is unknown.
 pub fn compute_last_heard_ms(entry: &PictureEntry, slot_ms: u32, now_ms: UnixMs) -> Option<u64> {
-    compute_elapsed_ms(compute_slot_start_ms(entry, slot_ms)?, slot_ms, now_ms)
+    compute_elapsed_ms(
+        entry,
+        compute_slot_start_ms(entry, slot_ms)?,
+        slot_ms,
+        now_ms,
+    )
 }
 
 fn compute_slot_start_ms(entry: &PictureEntry, slot_ms: u32) -> Option<UnixMs> {
@@ -22,7 +28,12 @@ fn compute_slot_start_ms(entry: &PictureEntry, slot_ms: u32) -> Option<UnixMs> {
 }
 
 /// A time up to one slot ahead is clock error. Further ahead, one of the two clocks is wrong.
-fn compute_elapsed_ms(time_ms: UnixMs, slot_ms: u32, now_ms: UnixMs) -> Option<u64> {
-    let elapsed_ms = now_ms.checked_sub(time_ms)?;
+fn compute_elapsed_ms(
+    entry: &PictureEntry,
+    time_ms: UnixMs,
+    slot_ms: u32,
+    now_ms: UnixMs,
+) -> Option<u64> {
+    let elapsed_ms = (now_ms.checked_sub(time_ms)?).saturating_add_unsigned(entry.age_offset_ms);
     (elapsed_ms >= -i64::from(slot_ms)).then_some(elapsed_ms.max(0) as u64)
 }

@@ -123,6 +123,12 @@ impl Motion {
         }
     }
 
+    /// Predicts from an age that is `uncertainty_ms` lower. The error still allows for the higher one.
+    pub fn remove_time_uncertainty(self, uncertainty_ms: u64) -> Self {
+        let age_s = (self.age_s - uncertainty_ms as f64 / 1000.0).max(0.0);
+        Self { age_s, ..self }
+    }
+
     fn remove_drift(&self) -> Self {
         Self {
             error_m: self.reported_error_m,

@@ -24,7 +24,7 @@ pub struct Edge {
 }
 
 impl Edge {
-    fn from_offset([north_m, east_m]: [f64; 2]) -> Self {
+    pub(crate) fn from_offset([north_m, east_m]: [f64; 2]) -> Self {
         Self {
             distance_m: north_m.hypot(east_m),
             bearing_deg: east_m.atan2(north_m).to_degrees().rem_euclid(360.0),
@@ -32,6 +32,7 @@ impl Edge {
     }
 }
 
+#[derive(Debug)]
 pub struct BurnedGround {
     origin: Fix,
     /// Each edge carries the index of its polygon.
@@ -40,18 +41,15 @@ pub struct BurnedGround {
 
 impl BurnedGround {
     pub fn new(perimeter: &Perimeter) -> Self {
-        let to_fix = |vertex: &PerimeterVertex| Fix {
-            time_ms: 0,
-            latitude: vertex.latitude,
-            longitude: vertex.longitude,
-            altitude_hae_m: None,
-            ground_velocity: None,
-            climb: None,
-        };
-        let first_vertex = perimeter.polygons.iter().flatten().next();
+        Self::from_polygons(&perimeter.polygons)
+    }
+
+    pub(crate) fn from_polygons(polygons: &[Vec<PerimeterVertex>]) -> Self {
+        let to_fix = |vertex: &PerimeterVertex| Fix::from(*vertex);
+        let first_vertex = polygons.iter().flatten().next();
         let origin = to_fix(&first_vertex.copied().unwrap_or_default());
         let mut edges = Vec::new();
-        for (polygon_index, polygon) in perimeter.polygons.iter().enumerate() {
+        for (polygon_index, polygon) in polygons.iter().enumerate() {
             let points = polygon
                 .iter()
                 .map(|vertex| origin.compute_offset_m(&to_fix(vertex)));

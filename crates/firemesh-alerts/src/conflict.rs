@@ -6,14 +6,16 @@ use crate::approach::{Motion, compute_approach};
 use crate::{Approach, CLEAR_THRESHOLD_FACTOR, Separation};
 
 /// Keeps the alert count linear when many drones stand on one landing pad.
-const MAX_CONFLICTS_PER_DRONE: usize = 3;
+pub(crate) const MAX_CONFLICTS_PER_DRONE: usize = 3;
 /// Covers the difference between chords and distances on the local flat Earth.
 const REACH_MARGIN_FACTOR: f64 = 1.05;
 
 /// Returns each drone's worst conflicts, lower unit first. A pair may appear twice.
+/// `is_candidate` takes two indexes of `drones`.
 pub(crate) fn find_conflicts(
     drones: &[(UnitId, Motion)],
     separation: &Separation,
+    is_candidate: impl Fn([usize; 2]) -> bool,
     is_raised: impl Fn([UnitId; 2]) -> bool,
 ) -> Vec<([UnitId; 2], Approach)> {
     let mut spheres: Vec<_> = (drones.iter().enumerate())
@@ -32,7 +34,9 @@ pub(crate) fn find_conflicts(
     for (index, sphere) in spheres.iter().enumerate() {
         let neighbors = (spheres[index + 1..].iter())
             .take_while(|other| get_lower_bound_m(other) < sphere.center_m[2] + sphere.radius_m)
-            .filter(|other| sphere.intersects(other));
+            .filter(|other| {
+                sphere.intersects(other) && is_candidate([sphere.drone_index, other.drone_index])
+            });
         for neighbor in neighbors {
             let mut drone_indexes = [sphere.drone_index, neighbor.drone_index];
             drone_indexes.sort_unstable_by_key(|&drone_index| drones[drone_index].0);

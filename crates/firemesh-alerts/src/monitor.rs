@@ -2,14 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
+use std::sync::Arc;
 
-use firemesh_types::{PictureEntry, Trust, UnitId, UnitKind, UnixMs};
+use firemesh_types::{MessageId, PictureEntry, Trust, UnitId, UnitKind, UnixMs, ZoneKind};
 
-use crate::approach::Motion;
-use crate::conflict::find_conflicts;
+use crate::airspace::Airspace;
 use crate::crew::CrewMonitor;
 use crate::severity::Severity;
-use crate::{AgedFix, AlertConfig, BurnedGround, Cause, compute_fix_age_ms, compute_last_heard_ms};
+use crate::zone::{assess_zones, list_forbidden_kinds};
+use crate::{
+    AgedFix, AlertConfig, BurnedGround, Cause, IndexedZone, ReportedAircraft, StandDown,
+    compute_fix_age_ms, compute_last_heard_ms,
+};
 
 /// What a pass reads of one enrolled unit.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +24,9 @@ pub struct MonitoredUnit {
     /// There is a proof against its key. `trust` does not tell once the key is also revoked.
     pub is_marked: bool,
     pub entry: Option<PictureEntry>,
+    /// Its newest open emergency.
+    pub emergency: Option<MessageId>,
+    pub stand_down: Option<StandDown>,
 }
 
 /// The newest fix of the node's own receiver, which the unit's entry does not show.
@@ -89,15 +96,21 @@ pub struct AlertMonitor {
     retired_key_reports: BTreeMap<UnitId, PictureEntry>,
     /// The units of the latest pass that are not trusted.
     distrusts: BTreeMap<UnitId, Distrust>,
+    reported_aircraft: Vec<ReportedAircraft>,
+    zones: Vec<Arc<IndexedZone>>,
     occurrence_count: u64,
+    time_uncertainty_ms: u64,
     time: PassTime,
     transitions: Vec<Transition>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum AlertKey {
+    Emergency(UnitId),
     Conflict([UnitId; 2]),
+    ReportedConflict(UnitId, u32),
     BurnedGround(UnitId),
+    Zone(UnitId, ZoneKind),
     Untrusted(UnitId),
     Overdue(UnitId),
 }
@@ -114,7 +127,10 @@ impl AlertMonitor {
             no_time_ages_ms: BTreeMap::new(),
             retired_key_reports: BTreeMap::new(),
             distrusts: BTreeMap::new(),
+            reported_aircraft: Vec::new(),
+            zones: Vec::new(),
             occurrence_count: 0,
+            time_uncertainty_ms: 0,
             time: PassTime::default(),
             transitions: Vec::new(),
         }
@@ -122,6 +138,11 @@ impl AlertMonitor {
 
     pub fn set_burned_ground(&mut self, burned_ground: Option<BurnedGround>) {
         self.crew_monitor = burned_ground.map(|ground| CrewMonitor::new(ground, self.config));
+    }
+
+    /// Gives the following passes the most by which `PassTime::gnss_ms` is behind. They add it to every age.
+    pub fn set_time_uncertainty(&mut self, uncertainty_ms: u64) {
+        self.time_uncertainty_ms = uncertainty_ms;
     }
 
     /// Gives the following passes the own unit's position, while the node cannot sign it.
@@ -138,6 +159,16 @@ impl AlertMonitor {
     /// A thief may have signed it, so it can raise a crew's alert, and can neither end nor lower one.
     pub fn set_retired_key_reports(&mut self, reports: BTreeMap<UnitId, PictureEntry>) {
         self.retired_key_reports = reports;
+    }
+
+    /// Gives the following passes the aircraft that ADS-B reports.
+    pub fn set_reported_aircraft(&mut self, aircraft: Vec<ReportedAircraft>) {
+        self.reported_aircraft = aircraft;
+    }
+
+    /// Gives the following passes the zones that are in effect.
+    pub fn set_zones(&mut self, zones: Vec<Arc<IndexedZone>>) {
+        self.zones = zones;
     }
 
     /// Returns the alerts of the latest pass, ordered by kind and unit.
@@ -162,65 +193,25 @@ impl AlertMonitor {
         for alert in self.alerts.values_mut() {
             alert.is_clearing = true;
         }
-        let separation = self.config.separation;
-        // A drone leaves the search for conflicts only once it is overdue.
-        let max_drone_age_s = separation.max_age_s.max(self.config.drone_overdue_s);
-        let max_drone_age_ms = (max_drone_age_s * 1000.0) as u64;
-        let (mut drones, mut unsigned_drone) = (Vec::new(), None);
+        let mut airspace = Airspace::default();
         for monitored in units {
-            let unit = monitored.unit;
-            if monitored.is_marked {
-                self.confirm_alert(unit, Cause::Untrusted, PositionSource::Entry);
-            }
-            if monitored.entry.is_none()
-                && let Some(&age_ms) = self.no_time_ages_ms.get(&unit)
-            {
-                // The age goes on if the unit's first updates have no position.
-                let start_ms = (time.monotonic_ms as i64).saturating_sub_unsigned(age_ms);
-                self.unknown_age_start_ms.insert(unit, start_ms);
-                if let Some(cause) = self.find_overdue_cause(monitored.kind, age_ms) {
-                    self.confirm_alert(unit, cause, PositionSource::Entry);
-                }
-            }
-            let signed = monitored.entry.as_ref().and_then(|entry| {
-                let age_ms =
-                    (time.gnss_ms).and_then(|now| compute_fix_age_ms(entry, self.slot_ms, now));
-                if let Some(cause) = self.assess_age(monitored.kind, entry, age_ms) {
-                    self.confirm_alert(unit, cause, PositionSource::Entry);
-                }
-                // A position of unknown age still alerts, with the widest margins.
-                let age_ms = age_ms.unwrap_or(match monitored.kind {
-                    UnitKind::Drone => max_drone_age_ms,
-                    UnitKind::Crew => u64::MAX,
-                });
-                entry.report.fix.map(|fix| AgedFix { fix, age_ms })
-            });
-            let unsigned = (self.unsigned_fix).and_then(|(own, fix)| (own == unit).then_some(fix));
-            let signed = signed.filter(|_| !unsigned.is_some_and(|fix| fix.supersedes_entry));
-            let unsigned = unsigned.map(|unsigned| unsigned.aged_fix);
-            match monitored.kind {
-                UnitKind::Drone => {
-                    let is_current =
-                        |fix: &AgedFix| time.gnss_ms.is_some() && fix.age_ms <= max_drone_age_ms;
-                    let unsigned = unsigned.filter(is_current);
-                    let fixes = signed.filter(is_current).into_iter().chain(unsigned);
-                    drones.extend(fixes.map(|fix| (unit, Motion::new(&fix, &separation))));
-                    unsigned_drone = unsigned.map(|own| (unit, own)).or(unsigned_drone);
-                }
-                UnitKind::Crew if monitored.entry.is_some() || unsigned.is_some() => {
-                    self.confirm_crew_alert(unit, signed, unsigned);
-                }
-                UnitKind::Crew => {}
-            }
+            self.assess_unit(monitored, &mut airspace);
         }
-
         let is_raised = |pair| self.alerts.contains_key(&AlertKey::Conflict(pair));
-        for ([unit, other_unit], approach) in find_conflicts(&drones, &separation, is_raised) {
-            let cause = Cause::DroneConflict {
-                other_unit,
-                approach,
-            };
-            let source = (unsigned_drone.filter(|(own, _)| [unit, other_unit].contains(own)))
+        let mut conflicts =
+            airspace.find_conflicts(&self.config, self.time_uncertainty_ms, is_raised);
+        let is_raised = |unit, address| {
+            self.alerts
+                .contains_key(&AlertKey::ReportedConflict(unit, address))
+        };
+        conflicts.extend(airspace.find_reported_conflicts(
+            &self.reported_aircraft,
+            &self.config,
+            is_raised,
+        ));
+        for (unit, cause) in conflicts {
+            let is_party = |own| unit == own || cause.get_other_unit() == Some(own);
+            let source = (airspace.unsigned_fix.filter(|&(own, _)| is_party(own)))
                 .map_or(PositionSource::Entry, |(own, fix)| {
                     PositionSource::Unsigned(own, fix)
                 });
@@ -229,12 +220,104 @@ impl AlertMonitor {
 
         let clear_delay_ms = (self.config.clear_delay_s * 1000.0) as u64;
         let cleared_alerts = self.alerts.extract_if(.., |_, alert| {
-            time.monotonic_ms.abs_diff(alert.confirmed_monotonic_ms) > clear_delay_ms
+            // A signed cancellation cannot flicker.
+            alert.is_clearing && matches!(alert.cause, Cause::Emergency(_))
+                || time.monotonic_ms.abs_diff(alert.confirmed_monotonic_ms) > clear_delay_ms
         });
         (self.transitions).extend(cleared_alerts.map(|(_, alert)| Transition::Cleared(alert)));
         std::mem::take(&mut self.transitions)
     }
 
+    /// Confirms the alerts that concern only `monitored`, and adds it to `airspace` if it flies.
+    fn assess_unit(&mut self, monitored: &MonitoredUnit, airspace: &mut Airspace) {
+        let MonitoredUnit { unit, kind, .. } = *monitored;
+        // A drone leaves the search for conflicts only once it is overdue.
+        let max_airborne_age_s =
+            (self.config.separation.max_age_s).max(self.config.drone_overdue_s);
+        let max_airborne_age_ms = (max_airborne_age_s * 1000.0) as u64;
+        let unsigned = (self.unsigned_fix).and_then(|(own, fix)| (own == unit).then_some(fix));
+        let fix_age_ms = (monitored.entry).and_then(|entry| self.compute_max_age_ms(&entry));
+        // A position of unknown age still alerts, with the widest margins.
+        let age_ms = fix_age_ms.unwrap_or(match kind.is_airborne() {
+            true => max_airborne_age_ms,
+            false => u64::MAX,
+        });
+        let signed = (monitored.entry.and_then(|entry| entry.report.fix))
+            .filter(|_| !unsigned.is_some_and(|fix| fix.supersedes_entry))
+            .map(|fix| AgedFix { fix, age_ms });
+        let unsigned = unsigned.map(|UnsignedFix { aged_fix, .. }| AgedFix {
+            age_ms: aged_fix.age_ms.saturating_add(self.time_uncertainty_ms),
+            ..aged_fix
+        });
+        let last_fix = unsigned.or(signed).map(|last| last.fix);
+        let stand_down = (monitored.stand_down).filter(|state| state.is_in_effect(kind, last_fix));
+
+        if let Some(id) = monitored.emergency {
+            let source = unsigned.map_or(PositionSource::Entry, |own| {
+                PositionSource::Unsigned(unit, own)
+            });
+            self.confirm_alert(unit, Cause::Emergency(id), source);
+        }
+        if monitored.is_marked {
+            self.confirm_alert(unit, Cause::Untrusted, PositionSource::Entry);
+        }
+        if let Some(cause) = self.assess_age(monitored, fix_age_ms)
+            && stand_down.is_none()
+        {
+            self.confirm_alert(unit, cause, PositionSource::Entry);
+        }
+        let is_reporting = unsigned.is_some() || self.find_overdue_cause(kind, age_ms).is_none();
+        for &zone_kind in list_forbidden_kinds(kind) {
+            // A drop endangers what is on the ground too, while it is still there.
+            if stand_down.is_none() || is_reporting && zone_kind == ZoneKind::DropZone {
+                self.confirm_zone_alert(unit, zone_kind, signed, unsigned);
+            }
+        }
+        if kind.is_airborne() && stand_down.is_none() {
+            let is_current =
+                |fix: &AgedFix| self.time.gnss_ms.is_some() && fix.age_ms <= max_airborne_age_ms;
+            airspace.add_unit(
+                unit,
+                kind,
+                signed.filter(is_current),
+                unsigned.filter(is_current),
+            );
+        } else if (kind == UnitKind::Crew || kind.is_airborne())
+            && (monitored.entry.is_some() || unsigned.is_some())
+            // The fire may since have reached the spot where a device was switched off.
+            && (stand_down.zip(last_fix)).is_none_or(|(state, fix)| is_reporting || state.precedes_fix(&fix))
+        {
+            let has_margin = stand_down.is_none() || is_reporting && kind == UnitKind::Crew;
+            self.confirm_crew_alert(unit, signed, unsigned, has_margin);
+        }
+    }
+
+    fn confirm_zone_alert(
+        &mut self,
+        unit: UnitId,
+        kind: ZoneKind,
+        signed: Option<AgedFix>,
+        unsigned: Option<AgedFix>,
+    ) {
+        let raised_cause = (self.alerts.get(&AlertKey::Zone(unit, kind))).map(|alert| alert.cause);
+        let mut positions = (unsigned.into_iter())
+            .map(|own| (own, PositionSource::Unsigned(unit, own)))
+            .chain(signed.map(|last| (last, PositionSource::Entry)));
+        let assessed = positions.find_map(|(position, source)| {
+            let cause = assess_zones(&self.zones, kind, &position.fix, raised_cause)?;
+            Some((cause, source))
+        });
+        // The loss of the position ends no alert.
+        let held = raised_cause.filter(|cause| {
+            signed.or(unsigned).is_none()
+                && (self.zones.iter()).any(|zone| cause.get_zone() == Some(zone.id))
+        });
+        if let Some((cause, source)) = assessed.or(held.zip(Some(PositionSource::Entry))) {
+            self.confirm_alert(unit, cause, source);
+        }
+    }
+
+    /// Without `has_margin`, only a position inside burned ground alerts.
     /// The more urgent cause counts. Of equal ones, that of the unsigned fix does, then the entry's,
     /// then the latest report's.
     fn confirm_crew_alert(
@@ -242,6 +325,7 @@ impl AlertMonitor {
         unit: UnitId,
         signed: Option<AgedFix>,
         unsigned: Option<AgedFix>,
+        has_margin: bool,
     ) {
         let raised_alert = self.alerts.get(&AlertKey::BurnedGround(unit)).copied();
         let raising_report = raised_alert.and_then(|alert| alert.retired_key_report);
@@ -253,15 +337,14 @@ impl AlertMonitor {
             .flatten()
             .flatten()
             .filter_map(|report| {
-                let age_ms = (self.time.gnss_ms)
-                    .and_then(|now| compute_fix_age_ms(&report, self.slot_ms, now));
+                let age_ms = self.compute_max_age_ms(&report);
                 let crew = AgedFix {
                     fix: report.report.fix?,
                     age_ms: age_ms.unwrap_or(u64::MAX),
                 };
                 Some((crew, PositionSource::RetiredKeyReport(report)))
             });
-        let positions = reported
+        let positions = (Vec::from_iter(reported).into_iter())
             .chain(signed.map(|crew| (crew, PositionSource::Entry)))
             .chain(unsigned.map(|crew| (crew, PositionSource::Unsigned(unit, crew))));
         let raised_cause = raised_alert.map(|alert| alert.cause);
@@ -280,21 +363,30 @@ impl AlertMonitor {
             let cause = (self.crew_monitor.as_mut()?).assess_crew(unit, &crew, raised_cause)?;
             Some((cause, source))
         });
+        let is_inside = |cause: &Cause| matches!(cause, Cause::InsideBurnedGround(_));
         let causes = held.into_iter().chain(assessed);
-        if let Some((cause, source)) =
-            causes.max_by_key(|(cause, _)| matches!(cause, Cause::InsideBurnedGround(_)))
+        if let Some((cause, source)) = causes.max_by_key(|(cause, _)| is_inside(cause))
+            && (has_margin || is_inside(&cause))
         {
             self.confirm_alert(unit, cause, source);
         }
     }
 
-    fn assess_age(
-        &mut self,
-        kind: UnitKind,
-        entry: &PictureEntry,
-        fix_age_ms: Option<u64>,
-    ) -> Option<Cause> {
-        let (unit, now_ms) = (entry.key.unit, self.time.gnss_ms?);
+    fn compute_max_age_ms(&self, entry: &PictureEntry) -> Option<u64> {
+        let age_ms = compute_fix_age_ms(entry, self.slot_ms, self.time.gnss_ms?)?;
+        Some(age_ms.saturating_add(self.time_uncertainty_ms))
+    }
+
+    fn assess_age(&mut self, monitored: &MonitoredUnit, fix_age_ms: Option<u64>) -> Option<Cause> {
+        let MonitoredUnit { unit, kind, .. } = *monitored;
+        let Some(entry) = &monitored.entry else {
+            let age_ms = *self.no_time_ages_ms.get(&unit)?;
+            // The age goes on if the unit's first updates have no position.
+            let start_ms = (self.time.monotonic_ms as i64).saturating_sub_unsigned(age_ms);
+            self.unknown_age_start_ms.insert(unit, start_ms);
+            return self.find_overdue_cause(kind, age_ms);
+        };
+        let now_ms = self.time.gnss_ms?;
         let age_ms = if let Some(age_ms) = fix_age_ms {
             self.unknown_age_start_ms.remove(&unit);
             age_ms
@@ -312,33 +404,39 @@ impl AlertMonitor {
 
     fn find_overdue_cause(&self, kind: UnitKind, age_ms: u64) -> Option<Cause> {
         let overdue_s = match kind {
-            UnitKind::Crew => self.config.crew_overdue_s,
-            UnitKind::Drone => self.config.drone_overdue_s,
+            UnitKind::Viewer => return None,
+            UnitKind::Crew | UnitKind::Repeater => self.config.crew_overdue_s,
+            UnitKind::Drone | UnitKind::Aircraft => self.config.drone_overdue_s,
         };
         (age_ms as f64 > overdue_s * 1000.0).then_some(Cause::Overdue { age_ms })
     }
 
     fn confirm_alert(&mut self, unit: UnitId, cause: Cause, source: PositionSource) {
         let key = match cause {
-            Cause::DroneConflict { other_unit, .. } => AlertKey::Conflict([unit, other_unit]),
+            Cause::Emergency(_) => AlertKey::Emergency(unit),
+            Cause::AircraftConflict { other_unit, .. }
+            | Cause::DroneConflict { other_unit, .. } => AlertKey::Conflict([unit, other_unit]),
             Cause::InsideBurnedGround(_) | Cause::NearBurnedGround(_) => {
                 AlertKey::BurnedGround(unit)
             }
+            Cause::ReportedAircraftConflict { address, .. } => {
+                AlertKey::ReportedConflict(unit, address)
+            }
+            Cause::InsideZone { kind, .. } => AlertKey::Zone(unit, kind),
             Cause::Untrusted => AlertKey::Untrusted(unit),
             Cause::Overdue { .. } => AlertKey::Overdue(unit),
         };
         let previous = self.alerts.get(&key).copied();
         let continued = previous.filter(|alert| discriminant(&alert.cause) == discriminant(&cause));
-        let other_unit = match cause {
-            Cause::DroneConflict { other_unit, .. } => other_unit,
-            _ => unit,
-        };
+        let other_unit = cause.get_other_unit().unwrap_or(unit);
         let distrusts = [unit, other_unit].map(|unit| self.distrusts.get(&unit).copied());
         let (occurrence_number, escalation_count, severity) = match continued {
             Some(alert) => {
                 let mut severity = alert.severity;
-                let has_escalated =
-                    severity.update(&cause, &self.config) || distrusts != alert.distrusts;
+                let has_escalated = severity.update(&cause, &self.config)
+                    || distrusts != alert.distrusts
+                    || cause.get_zone() != alert.cause.get_zone()
+                    || matches!(cause, Cause::Emergency(_)) && cause != alert.cause;
                 (
                     alert.occurrence_number,
                     alert.escalation_count + u32::from(has_escalated),

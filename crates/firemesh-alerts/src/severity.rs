@@ -6,6 +6,8 @@ use crate::{AlertConfig, Approach, CLEAR_THRESHOLD_FACTOR, Cause};
 const PREDICTED_DISTANCES_M: &[f64] = &[40.0, 20.0, COLLISION_DISTANCE_M];
 /// It also escalates as the present distance does, which covers a slow drift and an unknown velocity.
 const PRESENT_DISTANCES_M: &[f64] = &[40.0, 20.0, 10.0, 5.0, 2.0];
+/// The same two for a crewed aircraft.
+const AIRCRAFT_DISTANCES_M: &[f64] = &[300.0, 150.0, 50.0];
 const PRESENT_DISTANCE_INDEX: usize = 1;
 /// Two drones that close faster than `MIN_CLOSING_SPEED_MPS` to within this are on a collision course.
 const COLLISION_DISTANCE_M: f64 = 10.0;
@@ -55,7 +57,13 @@ impl Severity {
                 count_distances(PRESENT_DISTANCES_M, approach.present_distance_m),
                 measure_collision_course(approach, hysteresis),
             ],
-            Cause::InsideBurnedGround(exit) => {
+            Cause::AircraftConflict { approach, .. }
+            | Cause::ReportedAircraftConflict { approach, .. } => [
+                count_distances(AIRCRAFT_DISTANCES_M, approach.least_distance_m),
+                count_distances(AIRCRAFT_DISTANCES_M, approach.present_distance_m),
+                measure_collision_course(approach, hysteresis),
+            ],
+            Cause::InsideBurnedGround(exit) | Cause::InsideZone { exit, .. } => {
                 let depth_m = hysteresis.extend_distance_m(exit.distance_m);
                 // The cast maps every depth under `FIRST_DEPTH_M` to zero.
                 [((depth_m / FIRST_DEPTH_M).log2() + 1.0) as u8, 0, 0]
@@ -63,7 +71,7 @@ impl Severity {
             Cause::NearBurnedGround(edge) => {
                 [count_distances(EDGE_DISTANCES_M, edge.distance_m), 0, 0]
             }
-            Cause::Untrusted | Cause::Overdue { .. } => [0; 3],
+            Cause::Emergency(_) | Cause::Untrusted | Cause::Overdue { .. } => [0; 3],
         })
     }
 }

@@ -412,7 +412,37 @@ fn first_update_without_a_position_does_not_end_an_overdue_alert() {
     }
 }
 
-/// The known issue "A time that jumps forward".
+#[test]
+fn maximum_age_widens_a_conflict_and_leaves_its_time() {
+    let find_time_s = |north_m, uncertainty_ms| {
+        let mut monitor = create_monitor();
+        monitor.set_time_uncertainty(uncertainty_ms);
+        let pair = make_pair(0, [north_m, 400.0, 100.0], [0.0, -20.0, 0.0]);
+        match run_pass(&mut monitor, UnitKind::Drone, &pair, NOW_MS)
+            .first()?
+            .cause
+        {
+            Cause::DroneConflict { approach, .. } => Some(approach.time_s.round()),
+            _ => None,
+        }
+    };
+    assert_eq!(find_time_s(100.0, 0), None);
+    assert_eq!(find_time_s(100.0, 1500), Some(10.0));
+}
+
+#[test]
+fn overdue_alert_uses_the_maximum_age() {
+    let limit_ms = (AlertConfig::default().drone_overdue_s * 1000.0) as i64;
+    let entries = [make_entry(0, NOW_MS - limit_ms + 500, [0.0; 3], [0.0; 3])];
+    for (uncertainty_ms, expected_count) in [(500, 0), (501, 1)] {
+        let mut monitor = create_monitor();
+        monitor.set_time_uncertainty(uncertainty_ms);
+        let alerts = run_pass(&mut monitor, UnitKind::Drone, &entries, NOW_MS);
+        assert_eq!(alerts.len(), expected_count);
+    }
+}
+
+/// The limit of the time "Time that was behind".
 #[test]
 #[should_panic(expected = "a unit that was just heard is overdue")]
 fn forward_jump_of_the_time_makes_no_unit_overdue() {

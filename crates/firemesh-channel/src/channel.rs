@@ -33,11 +33,9 @@ pub struct Channel<P> {
     deaf: RadioSet,
     /// Frames that each radio holds, the one on air included.
     queue_depths: Vec<usize>,
-    scheduler: Scheduler<Frame<P>>,
-    /// Under spatial reuse, the frame whose turn has come while its area is busy.
-    next_frame: Option<(usize, Frame<P>)>,
+    nets: Vec<NetAccess<P>>,
     on_air: Vec<Transmission<P>>,
-    /// If set, it holds the frames in place of `scheduler`, `next_frame` and `on_air`.
+    /// If set, it holds the frames in place of `nets` and `on_air`.
     attached: Option<AttachedMedium<P>>,
 }
 
@@ -73,6 +71,22 @@ pub enum Refusal {
     QueueFull,
 }
 
+/// Each net has an airtime budget of its own.
+struct NetAccess<P> {
+    scheduler: Scheduler<Frame<P>>,
+    /// Under spatial reuse, the frame whose turn has come while its area is busy.
+    next_frame: Option<(usize, Frame<P>)>,
+}
+
+impl<P> NetAccess<P> {
+    fn new(radio_count: usize) -> Self {
+        Self {
+            scheduler: Scheduler::new(radio_count),
+            next_frame: None,
+        }
+    }
+}
+
 struct Transmission<P> {
     /// Its `receivers` are those tuned in and not jammed at the start.
     delivery: Delivery<P>,
@@ -102,12 +116,23 @@ impl<P> Channel<P> {
             powered: RadioSet::with_capacity(radio_count),
             deaf: RadioSet::with_capacity(radio_count),
             queue_depths: vec![0; radio_count],
-            scheduler: Scheduler::new(radio_count),
-            next_frame: None,
+            nets: vec![NetAccess::new(radio_count)],
             on_air: Vec::new(),
             attached: None,
             config,
         }
+    }
+
+    /// Puts each radio on the net of its index, or on none. Radios of different nets share only the
+    /// jammers. Call it before the first positions and frames.
+    pub fn set_nets(&mut self, net_indexes: Vec<Option<usize>>) {
+        let net_count = net_indexes
+            .iter()
+            .flatten()
+            .max()
+            .map_or(0, |index| index + 1);
+        (self.nets).resize_with(net_count, || NetAccess::new(net_indexes.len()));
+        self.topology.net_indexes = net_indexes;
     }
 
     /// Hands channel access to `medium`. Call it after the last [`Channel::block_link`] and before
@@ -154,8 +179,9 @@ impl<P> Channel<P> {
         {
             self.now = end;
             let transmission = self.on_air.remove(index);
+            let transmitter = transmission.delivery.transmitter;
             deliveries.push(self.finish_transmission(transmission));
-            self.start_transmissions();
+            self.start_transmissions(transmitter);
         }
         self.now = self.now.max(now);
     }
@@ -172,9 +198,8 @@ impl<P> Channel<P> {
     }
 
     pub fn enqueue_frame(&mut self, radio: usize, frame: Frame<P>) -> Result<(), Refusal> {
-        if !self.powered.contains(radio) {
-            return Err(Refusal::SwitchedOff);
-        }
+        let net_index = self.topology.net_indexes[radio].filter(|_| self.powered.contains(radio));
+        let net_index = net_index.ok_or(Refusal::SwitchedOff)?;
         if frame.length > self.config.radio.max_frame_bytes.into() {
             return Err(Refusal::TooLong);
         }
@@ -187,8 +212,10 @@ impl<P> Channel<P> {
             return Ok(());
         }
         let cost_bytes = frame.length + usize::from(self.config.radio.frame_overhead_bytes);
-        self.scheduler.push_frame(radio, cost_bytes, frame);
-        self.start_transmissions();
+        self.nets[net_index]
+            .scheduler
+            .push_frame(radio, cost_bytes, frame);
+        self.start_transmissions(radio);
         Ok(())
     }
 
@@ -240,18 +267,20 @@ impl<P> Channel<P> {
     pub fn switch_off(&mut self, radio: usize) {
         self.powered.remove(radio);
         self.tuning.erase_key(radio);
-        self.scheduler.clear_queue(radio);
+        for net in &mut self.nets {
+            net.scheduler.clear_queue(radio);
+            net.next_frame
+                .take_if(|(transmitter, _)| *transmitter == radio);
+        }
         if let Some(attached) = &mut self.attached {
             attached.clear_queue(radio);
         }
-        self.next_frame
-            .take_if(|(transmitter, _)| *transmitter == radio);
         self.queue_depths[radio] = 0;
         for Transmission { delivery, .. } in &mut self.on_air {
             delivery.is_transmitter_reset |= delivery.transmitter == radio;
             delivery.receivers.remove(radio);
         }
-        self.start_transmissions();
+        self.start_transmissions(radio);
     }
 
     /// Stops frames from crossing between `sides`, which must cover every radio exactly once.
@@ -277,11 +306,18 @@ impl<P> Channel<P> {
         .min_by_key(|&(_, end)| end)
     }
 
-    fn start_transmissions(&mut self) {
+    /// Starts what may go on air in the net of `member`.
+    fn start_transmissions(&mut self, member: usize) {
+        let net_indexes = &self.topology.net_indexes;
+        let Some(net_index) = net_indexes[member] else {
+            return;
+        };
+        let is_in_net =
+            |other: &Transmission<P>| net_indexes[other.delivery.transmitter] == Some(net_index);
         if self.config.spatial_reuse {
-            self.start_overlapping_transmissions();
-        } else if self.on_air.is_empty()
-            && let Some((radio, frame)) = self.scheduler.pop_frame()
+            self.start_overlapping_transmissions(net_index);
+        } else if !self.on_air.iter().any(is_in_net)
+            && let Some((radio, frame)) = self.nets[net_index].scheduler.pop_frame()
         {
             self.start_transmission(radio, frame);
         }
@@ -289,7 +325,7 @@ impl<P> Channel<P> {
 
     /// The frame whose turn has come reserves its area. Otherwise short-range radios could keep
     /// a long-range radio off the air for good.
-    fn start_overlapping_transmissions(&mut self) {
+    fn start_overlapping_transmissions(&mut self, net_index: usize) {
         let mut busy_area = RadioSet::with_capacity(self.queue_depths.len());
         for transmission in &self.on_air {
             busy_area.union_with(
@@ -297,20 +333,18 @@ impl<P> Channel<P> {
                     .get_coverage(transmission.delivery.transmitter),
             );
         }
-        while let Some((radio, frame)) = self
-            .next_frame
-            .take()
-            .or_else(|| self.scheduler.pop_frame())
+        while let Some((radio, frame)) = (self.nets[net_index].next_frame.take())
+            .or_else(|| self.nets[net_index].scheduler.pop_frame())
         {
             let is_clear = busy_area.is_disjoint(self.topology.get_coverage(radio));
             busy_area.union_with(self.topology.get_coverage(radio));
             if !is_clear {
-                self.next_frame = Some((radio, frame));
+                self.nets[net_index].next_frame = Some((radio, frame));
                 break;
             }
             self.start_transmission(radio, frame);
         }
-        while let Some((radio, frame)) = (self.scheduler)
+        while let Some((radio, frame)) = (self.nets[net_index].scheduler)
             .pop_spare_frame(|radio| busy_area.is_disjoint(self.topology.get_coverage(radio)))
         {
             busy_area.union_with(self.topology.get_coverage(radio));

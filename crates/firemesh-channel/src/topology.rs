@@ -15,6 +15,8 @@ pub(crate) struct Topology {
     partitions: BTreeMap<usize, Vec<RadioSet>>,
     /// The radios that no partition affects.
     bridges: RadioSet,
+    /// For each radio, the index of its net. `None` hears nothing and is never heard.
+    pub net_indexes: Vec<Option<usize>>,
 }
 
 impl Topology {
@@ -25,6 +27,7 @@ impl Topology {
             blocked: vec![empty.clone(); elevations.len()],
             partitions: BTreeMap::new(),
             bridges: empty,
+            net_indexes: vec![Some(0); elevations.len()],
             elevations,
         }
     }
@@ -34,7 +37,11 @@ impl Topology {
         for (first, &position) in positions.iter().enumerate() {
             for (second, &other_position) in positions[..=first].iter().enumerate() {
                 let range_m = config.get_range_m(self.elevations[first], self.elevations[second]);
-                if is_within(position, other_position, range_m) {
+                let net_index = self.net_indexes[first];
+                if net_index.is_some()
+                    && net_index == self.net_indexes[second]
+                    && is_within(position, other_position, range_m)
+                {
                     self.coverage[first].insert(second);
                     self.coverage[second].insert(first);
                 }

@@ -67,6 +67,9 @@ fn create_header(node_count: u16, duration_s: u16) -> Header {
         callsign: format!("unit-{index}"),
         group: "fleet".into(),
         is_enrolled_late: false,
+        net_index: Some(0),
+        second_net_index: None,
+        backhaul: None,
         source_delay_ms: [0.0; 2],
         kind: if index % 10 < 3 {
             NodeKind::Drone
@@ -222,6 +225,7 @@ fn create_entry(slot_index: u64) -> PictureEntry {
         trust: Trust::Trusted,
         suspicion: None,
         is_from_before_restart: false,
+        age_offset_ms: 0,
     }
 }
 

@@ -6,7 +6,7 @@ use crate::findings::Findings;
 use crate::measurements;
 use crate::network::Network;
 use crate::promises::deadline::{Latencies, Obligations};
-use crate::promises::{Evidence, accountability, keys, picture, restart, silence};
+use crate::promises::{Evidence, accountability, keys, messages, picture, restart, silence};
 use crate::record::Promise;
 use crate::report::{Example, Heal, LateNode, LatePairs, PromiseReport, Report, TimelineSecond};
 use crate::summary::NodeSummary;
@@ -34,8 +34,10 @@ pub fn check_world(world: &World, selection: &TraceSelection) -> anyhow::Result<
     let replay = picture::replay_pictures(&evidence, &obligations)?;
     let (conflict_findings, detection_ms_max) =
         accountability::check_conflicts(&evidence, replay.receipts);
+    let (message_findings, latency_messages_ms) = messages::check_messages(&evidence)?;
     let mut findings = replay
         .findings
+        .merge(message_findings)
         .merge(hop_key_findings)
         .merge(conflict_findings)
         .merge(keys::check_key_changes(&evidence))
@@ -71,6 +73,7 @@ pub fn check_world(world: &World, selection: &TraceSelection) -> anyhow::Result<
         latency_near_drones_ms: latencies.near_drones.compute_percentiles(),
         latency_close_drones_ms: latencies.close_drones.compute_percentiles(),
         latency_rostered_ms: latencies.rostered.compute_percentiles(),
+        latency_messages_ms,
         latency_phases_ms: traces.phases_ms,
         traced_pairs: traces.traced_pairs,
         on_time_fraction: compute_fraction(latencies.on_time_count, latencies.running_count),
@@ -129,8 +132,13 @@ fn build_late_pairs(world: &World, latencies: &Latencies) -> LatePairs {
             .collect()
     };
     let count = latencies.late_counts_by_origin.iter().sum();
+    let local_count = (latencies.seconds.iter())
+        .map(|second| second.local_late_count)
+        .sum();
     LatePairs {
         count,
+        local_count,
+        local_fraction: compute_fraction(local_count, latencies.local_count),
         fraction: compute_fraction(count, latencies.connected.count_samples()),
         top_origins: list_top_nodes(&latencies.late_counts_by_origin),
         top_observers: list_top_nodes(&latencies.late_counts_by_observer),
@@ -146,6 +154,7 @@ fn build_timeline(latencies: &Latencies) -> Vec<TimelineSecond> {
                 time_s,
                 pairs: second.histogram.count_samples(),
                 late_pairs: second.late_count,
+                local_late_pairs: second.local_late_count,
                 p50_ms: percentiles.p50,
                 p99_ms: percentiles.p99,
                 max_ms: percentiles.max,

@@ -38,6 +38,8 @@ pub enum Clause {
     /// A node's time, and so every age that it shows, is off by more than twice `clock_skew_ms`
     /// plus 100 ms. A node that reports no time shows no age.
     WrongAge,
+    /// The upper end of a node's time, and so every `age_max_ms` that it shows, is below the truth.
+    MaxAgeTooLow,
     /// A pair's latency is over its deadline.
     LateUpdate,
     /// A running node had a fix and made no update. Each of its pairs is infinitely late.
@@ -62,9 +64,23 @@ pub enum Clause {
     LateDuringFlood,
     /// An honest node's resident memory passes 64 MiB.
     MemoryExceeded,
+    /// A connected node lacks an emergency, or a connected addressee an order, 3 s after its user asked.
+    LateMessage,
+    /// A connected issuer lacks a receipt 10 s after the addressee showed the order, or an
+    /// acknowledgement 10 s after its user gave it.
+    LateReceipt,
+    /// A node lacks one of those after 10 s connected to a node that has had it, itself included.
+    /// The 10 s of a restarted node begin with its process.
+    MessageNotShown,
+    /// A message under an honest key differs from all that it signed, or a tally lists a receipt
+    /// that the unit did not sign.
+    UnsignedMessage,
+    /// A message needs the command role and its signer lacks it, or it can end an alarm or instruct, and is newly
+    /// shown under a key that the observer knows to be retired.
+    UnauthorizedMessage,
 }
 
-const CLAUSE_COUNT: usize = Clause::MemoryExceeded as usize + 1;
+const CLAUSE_COUNT: usize = Clause::UnauthorizedMessage as usize + 1;
 
 impl Clause {
     /// Returns the clause's key in reports.
@@ -80,9 +96,10 @@ impl Clause {
             | Self::KeyChangeNotLearned
             | Self::HopKeyNotAdopted
             | Self::ReplayAccepted => Promise::Authenticity,
-            Self::SequenceDecreased | Self::SequenceDecreasedAfterRestart | Self::WrongAge => {
-                Promise::Monotonicity
-            }
+            Self::SequenceDecreased
+            | Self::SequenceDecreasedAfterRestart
+            | Self::WrongAge
+            | Self::MaxAgeTooLow => Promise::Monotonicity,
             Self::LateUpdate
             | Self::MissingUpdate
             | Self::UnlistedUnit
@@ -92,6 +109,11 @@ impl Clause {
             | Self::MarkLost
             | Self::HonestKeyMarked => Promise::Accountability,
             Self::LateDuringFlood | Self::MemoryExceeded => Promise::Overload,
+            Self::LateMessage
+            | Self::LateReceipt
+            | Self::MessageNotShown
+            | Self::UnsignedMessage
+            | Self::UnauthorizedMessage => Promise::Messages,
         }
     }
 }

@@ -34,7 +34,8 @@ pub fn measure_airtime(world: &World) -> Airtime {
             *busy_seconds += busy_micros as f64 / 1e6;
         }
     }
-    let duration_s = world.header.duration_s.max(1e-6);
+    // The figures are the mean of the nets.
+    let duration_s = world.header.duration_s.max(1e-6) * world.header.count_nets() as f64;
     Airtime {
         utilization: totals
             .values()

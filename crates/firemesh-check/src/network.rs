@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use fixedbitset::FixedBitSet;
 use rayon::prelude::*;
 
 use crate::interval::{FOREVER, IntervalSet, Window};
 use crate::jamming::Jamming;
 use crate::link::{LinkRule, compute_squared_distance};
-use crate::record::HarnessMicros;
+use crate::record::{BackhaulRole, HarnessMicros};
 use crate::world::{STARTUP_MICROS, World};
 
 pub struct Network<'a> {
@@ -84,6 +85,18 @@ impl<'a> Network<'a> {
         self.running[node_index].covers(window)
     }
 
+    /// Returns the nodes that have a backhaul link to an honest running node throughout `window`.
+    pub fn find_backhaul_nodes(&self, window: Window) -> FixedBitSet {
+        let links = Links::new(self.world, window);
+        let members = Vec::from_iter((0..self.world.nodes.len()).filter(|&index| {
+            links.backhaul_roles[index].is_some() && self.is_running(index, window)
+        }));
+        let has_link = |first: &usize| {
+            (members.iter()).any(|second| first != second && links.is_backhaul_up(*first, *second))
+        };
+        members.iter().copied().filter(has_link).collect()
+    }
+
     /// Returns the sorted times at which a path can come up, together with `extra_times`. The
     /// earliest window in which any two nodes are connected starts at one of them.
     pub fn list_window_starts(
@@ -99,6 +112,7 @@ impl<'a> Network<'a> {
         }
         for node in &self.world.nodes {
             times.extend(node.deaf.iter().map(|(_, end)| end));
+            times.extend(node.backhaul_outages.iter().map(|(_, end)| end));
         }
         times.retain(|&time| time < FOREVER);
         times.sort_unstable();
@@ -159,6 +173,8 @@ pub struct Links<'a> {
     partition_sides: Vec<&'a [u8]>,
     /// Indexed by the number of nodes with air ranges at the link's ends.
     squared_ranges: [f32; 3],
+    /// `None` for a node with an outage too.
+    backhaul_roles: Vec<Option<BackhaulRole>>,
 }
 
 impl<'a> Links<'a> {
@@ -179,10 +195,27 @@ impl<'a> Links<'a> {
                 header.range_air_air_m,
             ]
             .map(|range| (range * range) as f32),
+            backhaul_roles: (header.nodes.iter().zip(&world.nodes))
+                .map(|(node, truth)| {
+                    node.backhaul
+                        .filter(|_| !truth.backhaul_outages.overlaps(window))
+                })
+                .collect(),
         }
     }
 
     pub fn is_up(&self, first: usize, second: usize) -> bool {
+        let nodes = &self.world.header.nodes;
+        self.is_backhaul_up(first, second)
+            || nodes[first].shares_net(&nodes[second]) && self.is_in_range(first, second)
+    }
+
+    fn is_backhaul_up(&self, first: usize, second: usize) -> bool {
+        (self.backhaul_roles[first].zip(self.backhaul_roles[second]))
+            .is_some_and(|roles| roles != (BackhaulRole::Client, BackhaulRole::Client))
+    }
+
+    fn is_in_range(&self, first: usize, second: usize) -> bool {
         let count_air_ends =
             |index: usize| usize::from(self.world.header.nodes[index].kind.has_air_ranges());
         let squared_range = self.squared_ranges[count_air_ends(first) + count_air_ends(second)];

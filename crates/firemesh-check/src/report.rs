@@ -38,6 +38,8 @@ pub struct Report {
     pub latency_close_drones_ms: Option<Percentiles>,
     /// Over pairs without a unit of `enrolled = "late"`.
     pub latency_rostered_ms: Option<Percentiles>,
+    /// From the start of each deadline of the `messages` promise, over the connected observers.
+    pub latency_messages_ms: BTreeMap<MessageKind, Percentiles>,
     /// Over the sample of `traced_pairs`, with each phase summed over a pair's hops. Both are `None`
     /// for a record without frames.
     pub latency_phases_ms: Option<BTreeMap<Phase, Distribution>>,
@@ -99,6 +101,15 @@ pub struct Distribution {
     pub mean: f64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MessageKind {
+    Emergency,
+    Order,
+    Receipt,
+    Acknowledgement,
+}
+
 /// A part of a pair's latency. A pair's phases sum to its latency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, EnumCount, EnumIter)]
 #[serde(rename_all = "snake_case")]
@@ -130,6 +141,8 @@ pub enum Phase {
     /// From a bundle's arrival until a forwarder or the observer has verified it. That includes the
     /// radio's latency, the batching of received frames and the wait for the processor.
     Verification,
+    /// From a bundle's arrival at the first gateway of its net until a node of another has verified it.
+    Backhaul,
     /// What no honest frame explains, such as an update that a rogue replayed.
     Untraced,
 }
@@ -273,6 +286,9 @@ pub struct Harness {
 pub struct LatePairs {
     pub count: u64,
     pub fraction: f64,
+    /// The same for the pairs within 1.5 km.
+    pub local_count: u64,
+    pub local_fraction: f64,
     pub top_origins: Vec<LateNode>,
     pub top_observers: Vec<LateNode>,
 }
@@ -299,6 +315,8 @@ pub struct TimelineSecond {
     pub time_s: usize,
     pub pairs: u64,
     pub late_pairs: u64,
+    /// Those of them within 1.5 km.
+    pub local_late_pairs: u64,
     pub p50_ms: u64,
     pub p99_ms: u64,
     pub max_ms: u64,

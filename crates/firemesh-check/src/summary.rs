@@ -1,6 +1,6 @@
 //! The first pass over the feeds: what each node signed, and what it knew of keys and when.
 
-use firemesh_types::{FeedEvent, KeyId, Slot, UnitId};
+use firemesh_types::{FeedEvent, KeyId, Message, Slot, UnitId};
 use rayon::prelude::*;
 
 use crate::interval::IntervalSet;
@@ -13,6 +13,8 @@ pub struct NodeSummary {
     /// Each fact with the time from which a process knew it, and the time at which that ended.
     facts: Vec<(Fact, HarnessMicros, HarnessMicros)>,
     pub old_relays: Vec<(HarnessMicros, Vec<(UnitId, Slot)>)>,
+    pub signed_messages: Vec<(HarnessMicros, Message)>,
+    pub has_shown_message: bool,
 }
 
 /// Something that a process knows until it ends.
@@ -88,8 +90,13 @@ impl NodeSummary {
                         .facts
                         .extend(Fact::from_event(&event).map(|fact| (fact, time, boot.end)));
                     summary.made.extend(SignedUpdate::from_event(&event));
-                    if let FeedEvent::RelayedOld(members) = event {
-                        summary.old_relays.push((time, members));
+                    match event {
+                        FeedEvent::RelayedOld(members) => summary.old_relays.push((time, members)),
+                        FeedEvent::MessageSigned(message) => {
+                            summary.signed_messages.push((time, *message))
+                        }
+                        FeedEvent::MessageShown(_) => summary.has_shown_message = true,
+                        _ => {}
                     }
                     Ok(())
                 })?;

@@ -6,7 +6,7 @@ use firemesh_types::FrameType;
 
 use crate::findings::format_name;
 use crate::report::{
-    Example, INFINITE_MS, LateNode, Percentiles, PromiseReport, Report, SlowPairs,
+    Example, INFINITE_MS, LateNode, MessageKind, Percentiles, PromiseReport, Report, SlowPairs,
 };
 
 const EXAMPLES_PER_PROMISE: usize = 3;
@@ -132,6 +132,8 @@ impl Report {
             )
         });
         let traced = self.traced_pairs.as_ref();
+        let format_messages =
+            |kind| (self.latency_messages_ms.get(&kind).copied()).map(format_percentiles);
         let figures = [
             (
                 "latency",
@@ -174,8 +176,20 @@ impl Report {
                 "late pairs",
                 traced.and_then(|traced| traced.late.as_ref().map(format_largest_phases)),
             ),
+            (
+                "late in 1.5 km",
+                (late.count > 0)
+                    .then(|| format!("{} ({:.4}%)", late.local_count, 100.0 * late.local_fraction)),
+            ),
             ("late origins", format_late_nodes(&late.top_origins)),
             ("late observers", format_late_nodes(&late.top_observers)),
+            ("emergencies", format_messages(MessageKind::Emergency)),
+            ("orders", format_messages(MessageKind::Order)),
+            ("  received", format_messages(MessageKind::Receipt)),
+            (
+                "  acknowledged",
+                format_messages(MessageKind::Acknowledgement),
+            ),
             ("detection", self.detection_ms_max.map(format_ms)),
             ("heal", heal),
             ("airtime", Some(airtime)),

@@ -47,6 +47,7 @@ pub struct NodeTruth {
     pub active: IntervalSet,
     /// The times at which it receives nothing.
     pub deaf: IntervalSet,
+    pub backhaul_outages: IntervalSet,
     /// The fixes that it was handed, sorted by time.
     fixes: Vec<(UnixMs, GnssFix)>,
     pub hop_keys: Vec<(HarnessMicros, HopKeyDigest)>,
@@ -260,10 +261,29 @@ impl<'a> World<'a> {
         }
     }
 
+    /// `classify_event` returns the node of an event, and whether it starts a span or ends one.
+    fn collect_spans(
+        &self,
+        classify_event: impl Fn(&TruthEvent) -> Option<(UnitId, bool)>,
+    ) -> Vec<IntervalSet> {
+        let mut spans = vec![Vec::new(); self.nodes.len()];
+        for &(time, ref event) in &self.events {
+            match classify_event(event) {
+                Some((unit, true)) => spans[unit.to_index()].push((time, FOREVER)),
+                Some((unit, false)) => {
+                    if let Some((_, end)) = spans[unit.to_index()].last_mut() {
+                        *end = time;
+                    }
+                }
+                None => {}
+            }
+        }
+        spans.into_iter().map(IntervalSet::from_iter).collect()
+    }
+
     fn index_faults(&mut self) {
         let mut partitions = BTreeMap::new();
         let mut floods = BTreeMap::new();
-        let mut deaf_spans = vec![Vec::new(); self.nodes.len()];
         for &(time, ref event) in &self.events {
             match event {
                 TruthEvent::PartitionStarted {
@@ -284,25 +304,31 @@ impl<'a> World<'a> {
                         .entry(partition_id)
                         .and_modify(|partition| partition.end = time);
                 }
-                TruthEvent::RogueStarted { unit, behavior } if behavior == "flood" => {
+                TruthEvent::RogueStarted { unit, behavior } if behavior.starts_with("flood") => {
                     floods.insert(unit, (time, FOREVER));
                 }
                 TruthEvent::RogueEnded { unit } => {
                     floods.entry(unit).and_modify(|(_, end)| *end = time);
                 }
-                TruthEvent::ReceptionLost { unit } => {
-                    deaf_spans[unit.to_index()].push((time, FOREVER));
-                }
-                TruthEvent::ReceptionRestored { unit } => {
-                    if let Some((_, end)) = deaf_spans[unit.to_index()].last_mut() {
-                        *end = time;
-                    }
-                }
                 _ => {}
             }
         }
-        for (node, spans) in self.nodes.iter_mut().zip(deaf_spans) {
-            node.deaf = spans.into_iter().collect();
+        let deaf_spans = self.collect_spans(|event| match *event {
+            TruthEvent::ReceptionLost { unit } => Some((unit, true)),
+            TruthEvent::ReceptionRestored { unit } => Some((unit, false)),
+            _ => None,
+        });
+        let outages = self.collect_spans(|event| match *event {
+            TruthEvent::BackhaulLost { unit } => Some((unit, true)),
+            TruthEvent::BackhaulRestored { unit } => Some((unit, false)),
+            _ => None,
+        });
+        for (node, spans) in self
+            .nodes
+            .iter_mut()
+            .zip(deaf_spans.into_iter().zip(outages))
+        {
+            (node.deaf, node.backhaul_outages) = spans;
         }
         self.partitions = partitions.into_values().collect();
         self.floods = floods.into_values().collect();
@@ -360,9 +386,12 @@ fn validate_event(event: &TruthEvent, node_count: usize) -> anyhow::Result<()> {
         | TruthEvent::Killed { unit }
         | TruthEvent::Paused { unit }
         | TruthEvent::Resumed { unit }
+        | TruthEvent::BackhaulLost { unit }
+        | TruthEvent::BackhaulRestored { unit }
         | TruthEvent::ReceptionLost { unit }
         | TruthEvent::ReceptionRestored { unit }
         | TruthEvent::RogueStarted { unit, .. }
+        | TruthEvent::MessageRequested { unit, .. }
         | TruthEvent::Resources { unit, .. } => validate_unit(*unit),
         TruthEvent::LinksBlocked { unit, others } => {
             (others.iter().chain([unit]).copied()).try_for_each(validate_unit)

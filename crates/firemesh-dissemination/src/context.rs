@@ -9,9 +9,10 @@ use firemesh_link::budget::Budget;
 use firemesh_link::radio::Ticket;
 use firemesh_log::{Bundle, CodecError, VerifyJob, decode_received_bundle};
 use firemesh_replica::item::ItemId;
+use firemesh_replica::ledger::Head;
 use firemesh_replica::timing::Timing;
 use firemesh_replica::{Output, Replica, ReplicaBoot};
-use firemesh_types::{FrameType, RadioProfile, UnitId, UnitKind};
+use firemesh_types::{FrameType, RadioProfile, UnitId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -22,6 +23,8 @@ use crate::state::load::Load;
 use crate::state::outbox::{GenerationId, Outbox, Outgoing};
 use crate::state::peers::{Peer, Peers};
 use crate::state::planner::Planner;
+use crate::state::repair_clock::RepairClock;
+use crate::state::sectors::Sectors;
 use crate::state::store::{LiveItem, Store};
 use crate::wire::broadcast::MAX_ACKNOWLEDGER_COUNT;
 use crate::wire::item::compute_item_id;
@@ -57,7 +60,9 @@ pub struct Context {
     pub link: Link,
     pub peers: Peers,
     pub planner: Planner,
+    pub sectors: Sectors,
     pub load: Load,
+    pub repair_clock: RepairClock,
     pub store: Store,
     pub convergence: Convergence,
     pub outbox: Outbox,
@@ -75,6 +80,11 @@ pub struct Context {
     pub advertised_ms: Ms,
     /// When the node last published a notice.
     pub published_ms: Ms,
+    /// When any unit was last overheard, and when the last blackout ended.
+    pub overheard_ms: Ms,
+    pub silence_end_ms: Ms,
+    /// When the stride last was `timing.recent_stride`.
+    stride_ms: Ms,
     /// Secret, for the ids of items that collide.
     pub id_salt: [u8; 8],
 }
@@ -98,17 +108,22 @@ impl Context {
             link: Link::new(radio, boot.identity),
             peers: Peers::new(radio.has_send_reports, load.is_slow()),
             planner: Planner::new(timing, boot.identity.certificate.key.unit, load.is_slow()),
+            sectors: Sectors::default(),
             load,
+            repair_clock: RepairClock::default(),
             store: Store::default(),
             convergence: Convergence::default(),
             outbox: Outbox::default(),
             may_relay,
-            has_drones: (boot.roster.certificates.iter()).any(|unit| unit.kind == UnitKind::Drone),
+            has_drones: (boot.roster.certificates.iter()).any(|unit| unit.kind.is_long_range()),
             joined_ms: 0,
             push_fill_fraction: 1.0,
             advertise_until_ms: NEVER,
             advertised_ms: NEVER,
             published_ms: NEVER,
+            stride_ms: NEVER,
+            overheard_ms: NEVER,
+            silence_end_ms: NEVER,
         };
         context.schedule_hop_keys();
         context
@@ -121,12 +136,56 @@ impl Context {
         }
     }
 
+    /// Call it once in each round. Crews' plans are not thinned, because that does not make them fit.
+    pub fn update_thinning(&mut self) {
+        let members = self.planner.iter_members(self.get_round() + 1);
+        let drones = members.filter(|unit| self.replica.directory.is_long_range(*unit));
+        let (live_count, member_count) = (self.count_live_units(), drones.count());
+        (self.load).update_thinning(self.now_ms, live_count, member_count, self.peers.frame_loss);
+    }
+
+    /// Returns whether the fleet's usual load nearly fills the channel, so that a queue is no sign of a surge.
+    pub fn is_saturated(&self) -> bool {
+        self.timing.is_thinning()
+            || self.load.is_past_capacity && self.planner.topology.has_repeater_plan()
+    }
+
+    pub fn set_stride(&mut self, stride: u64) {
+        // A lower stride takes one period and the snapshot's lag to reach the plans.
+        if stride >= self.timing.recent_stride || self.now_ms - self.stride_ms > SILENCE_MS {
+            (self.timing.recent_stride, self.stride_ms) = (stride, self.now_ms);
+        }
+        self.timing.stride = stride;
+        self.replica.set_timing(self.timing);
+        self.planner.timing = self.timing;
+    }
+
+    /// Returns the units that use the channel. Under overload, their heads are older than a silent unit's.
+    pub fn count_live_units(&self) -> usize {
+        let max_age_ms = 2 * SILENCE_MS + self.timing.get_far_delay_ms();
+        self.iter_local_heads()
+            .filter(|head| self.get_slot_age_ms(head.slot) < max_age_ms)
+            .count()
+    }
+
+    /// Returns the age until which a bundle of `slot` is forwarded.
+    pub fn get_live_ms(&self, slot: u64) -> Ms {
+        LIVE_MS + Ms::from(self.timing.is_global_slot(slot)) * self.timing.get_far_delay_ms()
+    }
+
+    /// Returns the live bundles that only the units near their origins need.
+    pub fn list_local_ids(&self) -> Vec<ItemId> {
+        let local = (self.store.iter_live())
+            .filter(|(_, live)| !live.units.is_empty() && !self.timing.is_global_slot(live.slot));
+        local.map(|(item, _)| item.id).collect()
+    }
+
     pub fn get_own_unit(&self) -> UnitId {
         self.replica.get_own_key().unit
     }
 
     pub fn is_drone(&self) -> bool {
-        self.replica.identity.certificate.kind == UnitKind::Drone
+        self.replica.identity.certificate.kind.is_long_range()
     }
 
     /// Returns for how long units have been returning to this node, which has not just started itself.
@@ -153,18 +212,7 @@ impl Context {
 
     /// Returns the last slot that a peer may have reached, if this node's source is late.
     pub fn get_max_peer_slot(&self) -> u64 {
-        let lead_ms = if self.replica.clock.may_be_late() {
-            FRAME_AGE_MS
-        } else {
-            0
-        };
-        let slot = (self.replica.get_incident()).to_slot(self.time.unix_ms + lead_ms);
-        slot.max(self.time.slot + 1)
-    }
-
-    /// Returns when a run of `slot` is no longer too far ahead to be shown.
-    pub fn get_acceptance_ms(&self, slot: u64) -> Ms {
-        self.now_ms - self.get_slot_age_ms(slot - 1) + 1
+        self.replica.clock.get_max_peer_slot(self.time)
     }
 
     /// Returns whether the node pushes the bundles of this round, or may still push the last one's.
@@ -181,6 +229,17 @@ impl Context {
                 .is_planned(self.get_own_unit(), self.get_round())
     }
 
+    /// Returns the members of the slot's round, in the order in which its origins choose a collector.
+    pub fn rank_collectors(&self, slot: u64) -> Vec<UnitId> {
+        let sector_count = self.load.get_sector_count();
+        let members = self.planner.iter_members(self.timing.to_round(slot));
+        (self.sectors).rank_collectors(
+            &self.planner.topology,
+            [slot % sector_count, sector_count],
+            members,
+        )
+    }
+
     pub fn advertise_for(&mut self, duration_ms: Ms) {
         self.advertise_until_ms = self.advertise_until_ms.max(self.now_ms + duration_ms);
     }
@@ -191,6 +250,65 @@ impl Context {
             self.wake_ms = self.wake_ms.min(due_ms);
         }
         due_ms <= self.now_ms
+    }
+
+    /// Returns the time of the repair clock.
+    pub fn get_repair_ms(&self) -> Ms {
+        self.repair_clock.get_time_ms(self.now_ms)
+    }
+
+    /// As `is_due`, for a time of the repair clock. That is never fast, so the node wakes early at worst.
+    pub fn is_repair_due(&mut self, due_ms: Ms) -> bool {
+        let remaining_ms = due_ms.saturating_sub(self.get_repair_ms());
+        let min_ms = if remaining_ms > 0 && self.repair_clock.get_rate() < 1.0 {
+            5
+        } else {
+            Ms::MIN
+        };
+        self.is_due(self.now_ms.saturating_add(remaining_ms.max(min_ms)))
+    }
+
+    /// The node's own frames show a standing queue exactly, if the radio reports their departures.
+    pub fn measure_own_wait(&mut self) {
+        // On a fast channel, an uplink waits for the others of its slot even when the channel is calm.
+        let (frame_count, calm_wait_ms, factor) = match self.load.is_slow() {
+            true => (1, self.load.get_frame_ms(), SLOW_OWN_WAIT_FACTOR),
+            false => (usize::MAX, UPLINK_BURST_WAIT_MS, OWN_WAIT_FACTOR),
+        };
+        let wait_ms = self.link.radio.get_least_wait_ms(self.now_ms, frame_count);
+        self.peers.own_wait_ms =
+            (factor * (wait_ms.min(ROUND_MS / 4) - calm_wait_ms).max(0) as f64) as Ms;
+    }
+
+    /// Call it when the peers' delays have changed.
+    pub fn update_congestion(&mut self) {
+        let now_ms = self.now_ms;
+        if !self.link.radio.profile.has_send_reports {
+            // A sender that takes less than its share lets a standing queue drain.
+            let contention =
+                self.peers.estimate_contention(now_ms) * (1.0 + self.load.get_queue_persistence());
+            // One drone replaces many crews, so they leave it the channel.
+            let factor = if self.has_drones && !self.is_drone() {
+                CREW_CONTENTION_FACTOR
+            } else if self.is_drone() && self.is_saturated() {
+                THINNING_CONTENTION_FACTOR
+            } else {
+                1.0
+            };
+            (self.link.radio.backlog).set_contention(now_ms, contention * factor);
+        }
+        let frame_count = match self.link.radio.profile.has_send_reports {
+            true => CALM_FRAME_COUNT,
+            // Each burst of uplinks delays all the frames that an IP radio has queued.
+            false => CALM_FRAME_COUNT * (2.0 - self.load.get_queue_persistence()),
+        };
+        let calm_delay_ms =
+            (frame_count * self.load.get_airtime_ms(self.load.get_coded_payload())) as Ms;
+        (self.repair_clock).set_queue_delay(
+            now_ms,
+            self.peers.find_long_delay_ms(now_ms),
+            calm_delay_ms,
+        );
     }
 
     /// Returns a delay of up to `max_ms` whose density doubles six times, so that few of many draw an early one.
@@ -207,26 +325,25 @@ impl Context {
                 .random_bool((MAX_SLACK_CONGESTION - self.load.congestion).clamp(0.0, 1.0))
     }
 
-    /// Returns how much of the neighbours' mean delay in this slot is the latency of an IP radio.
-    pub fn get_latency_ms(&self) -> Ms {
-        self.bound_latency_ms(self.peers.get_mean_constant_delay_ms())
-    }
-
-    /// Returns how long the neighbours' frames wait for the air. A round trip takes their whole delay.
+    /// Returns how long the neighbours' frames wait for the air.
     pub fn get_queue_delay_ms(&self) -> Ms {
-        let constant_delay_ms = self.peers.delay_ms - self.peers.variable_delay_ms;
-        (self.peers.delay_ms - self.bound_latency_ms(constant_delay_ms)).max(0)
+        self.peers.queue_delay_ms
     }
 
-    /// Returns the part of a delay that counts as latency, if `constant_delay_ms` of it never varies.
-    /// A large fleet hears each sender too rarely to tell that from a standing queue.
-    fn bound_latency_ms(&self, constant_delay_ms: Ms) -> Ms {
-        let is_idle = !self.link.radio.profile.has_send_reports && self.load.idle_share > 0.0;
-        match (is_idle, self.load.is_fleet_small) {
-            (true, true) => self.peers.estimate_latency_ms().max(constant_delay_ms),
-            (true, false) => self.peers.estimate_latency_ms(),
-            (false, _) => 0,
-        }
+    /// Returns the latency if airtime is worth more than time, and otherwise 0. Waits that save frames grow by it.
+    pub fn get_scarce_latency_ms(&self) -> Ms {
+        self.peers.get_latency_ms() * Ms::from(self.load.is_scarce())
+    }
+
+    /// Returns how much longer than on an ideal radio a bundle may take to leave its collector, if airtime is scarce.
+    pub fn get_repair_margin_ms(&self) -> Ms {
+        (REPAIR_MARGIN_LATENCY_COUNT * self.get_scarce_latency_ms()).min(MAX_REPAIR_MARGIN_MS)
+    }
+
+    /// Returns whether the node's losses are its own, so that no repair for a neighbour serves it.
+    pub fn has_independent_loss(&self) -> bool {
+        self.link.radio.profile.has_send_reports
+            && self.peers.get_unsensed_loss() > INDEPENDENT_LOSS
     }
 
     /// Returns whether a late item is more likely queued than lost.
@@ -236,6 +353,11 @@ impl Context {
 
     /// Returns how long a frame waits for a receipt if no other frame is heard in its dwell.
     pub fn get_receipt_wait_ms(&self) -> Ms {
+        if !self.link.radio.has_sensor() {
+            return RECEIPT_TIMEOUT_MS
+                + RECEIPT_LATENCY_COUNT * self.peers.get_latency_ms()
+                + TIMEOUT_DELAY_COUNT * self.get_queue_delay_ms();
+        }
         if let Some(interval_ms) = self.load.get_acknowledgement_interval_ms() {
             return (MAX_ACKNOWLEDGER_COUNT as Ms - 1) * interval_ms + self.load.get_frame_ms();
         }
@@ -250,17 +372,36 @@ impl Context {
             && self.planner.is_planned(peer.unit, self.get_round())
     }
 
+    /// Returns the heads of the units that share the node's channel.
+    pub fn iter_local_heads(&self) -> impl Iterator<Item = &Head> + Clone {
+        (self.replica.ledger.iter_heads())
+            .filter(|head| !self.replica.directory.is_imported(head.key.unit))
+    }
+
     /// Returns whether nearly all live units' runs arrive, so that few origins have a reason to retry.
     pub fn is_picture_fresh(&self) -> bool {
-        let max_age_ms = self.load.cadence as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS;
-        let ages_ms =
-            (self.replica.ledger.iter_heads()).map(|head| self.get_slot_age_ms(head.slot));
+        let far_delay_ms = self.timing.get_far_delay_ms();
+        let max_age_ms =
+            self.load.cadence as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS + far_delay_ms;
+        let ages_ms = self
+            .iter_local_heads()
+            .map(|head| self.get_slot_age_ms(head.slot));
         let (mut live_count, mut fresh_count) = (0, 0);
-        for age_ms in ages_ms.filter(|age_ms| *age_ms < SILENCE_MS) {
+        for age_ms in ages_ms.filter(|age_ms| *age_ms < SILENCE_MS + far_delay_ms) {
             live_count += 1;
             fresh_count += usize::from(age_ms < max_age_ms);
         }
         self.now_ms - self.joined_ms >= JOIN_MS && fresh_count > live_count * FRESH_PERCENTILE / 100
+    }
+
+    /// Returns whether a run that is overdue is more likely lost than queued, or a copy costs nothing.
+    pub fn is_loss_likely(&self) -> bool {
+        // One dead collector's runs suffice to make the picture stale.
+        let is_channel_calm = self.load.congestion < MAX_LOSS_CONGESTION;
+        self.now_ms - self.joined_ms >= JOIN_MS
+            && (!self.convergence.is_active(self.now_ms)
+                && (is_channel_calm || self.is_picture_fresh())
+                || self.load.spare_member_count > 0 && !self.is_congested())
     }
 
     pub fn has_reliable_peer(&self) -> bool {
@@ -313,15 +454,17 @@ impl Context {
     /// Drops the frame if an IP radio's queue is estimated to be full.
     pub fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType, ticket: Ticket) {
         if !self.link.radio.profile.has_send_reports {
-            // Broadcasts wait for room. The other frames are repeated by their tasks.
-            if self.now_ms < self.link.radio.backlog.get_ready_ms() {
+            // Broadcasts wait for an empty queue. The other frames are repeated by their tasks.
+            let backlog = &mut self.link.radio.backlog;
+            if backlog.get_empty_ms() - self.now_ms > MAX_IP_BACKLOG_MS {
                 return;
             }
-            self.link.radio.backlog.add_frame(
-                self.now_ms,
-                self.get_queue_delay_ms(),
-                self.peers.heard_ms,
-            );
+            // Short frames measure the contention. A burst of them ends before a long frame has waited in proportion.
+            let short_ms = self.load.get_airtime_ms(SHORT_FRAME_BYTES);
+            let exponent =
+                BURST_EXPONENT + (1.0 - BURST_EXPONENT) * self.load.get_queue_persistence();
+            let ratio = self.load.get_airtime_ms(frame.len()) / short_ms;
+            backlog.add_frame(self.now_ms, short_ms * ratio.powf(exponent));
         }
         self.transmit_at_once(frame, frame_type, ticket);
     }
@@ -363,17 +506,19 @@ impl Context {
 
     /// Drops the items that have expired or are superseded.
     pub fn retire_items(&mut self) {
-        let is_head = |unit, id| {
-            self.replica
-                .ledger
-                .get_head(unit)
-                .is_some_and(|head| head.item.id == id)
+        // A local run does not supersede a global one, which far units still need.
+        let is_head = |unit, id, slot| {
+            self.replica.ledger.get_head(unit).is_some_and(|head| {
+                head.item.id == id
+                    || self.timing.is_global_slot(slot) && !self.timing.is_global_slot(head.slot)
+            })
         };
-        let retired = self.store.retire_items(self.now_ms, is_head);
+        let retired =
+            (self.store).retire_items(self.now_ms, self.timing.get_far_delay_ms(), is_head);
         self.outbox.remove_items(self.now_ms, &retired);
         // On an overloaded channel, a small bundle from afar costs the most for what it brings.
         // Congestion alone does not show overload: bursts of uplinks raise it as high.
-        if self.load.congestion > SHED_CONGESTION {
+        if self.load.congestion > SHED_CONGESTION && !self.timing.is_thinning() {
             let is_shed = |live: &LiveItem| {
                 (1..SHED_MEMBER_COUNT).contains(&live.units.len())
                     && live.distance_m > SHED_DISTANCE_M
@@ -394,19 +539,21 @@ impl Context {
 
     /// Call it on evidence that `unit` is live, before its head changes.
     pub fn observe_live_unit(&mut self, unit: UnitId) {
-        let cutoff = self.timing.get_silence_cutoff(self.time.slot);
-        if self
-            .replica
-            .ledger
-            .get_head(unit)
-            .is_none_or(|head| head.slot < cutoff)
-            && self.convergence.observe_return(self.time.now, self.now_ms)
+        let (cutoff, directory) = (
+            self.timing.get_silence_cutoff(self.time.slot),
+            &self.replica.directory,
+        );
+        if (self.replica.ledger.get_head(unit))
+            .is_some_and(|head| head.slot >= directory.to_unit_cutoff(unit, cutoff))
         {
-            let silent = self
-                .replica
-                .ledger
-                .iter_heads()
-                .filter(|head| head.slot < cutoff);
+            return;
+        }
+        if directory.is_thinned(unit) {
+            self.convergence.observe_import_return(self.time.now);
+        } else if self.convergence.observe_return(self.time.now, self.now_ms) {
+            let silent = self.replica.ledger.iter_heads().filter(|head| {
+                head.slot < self.replica.directory.to_unit_cutoff(head.key.unit, cutoff)
+            });
             let ids = BTreeSet::from_iter(silent.map(|head| head.item.id));
             self.outbox.remove_items(self.now_ms, &Vec::from_iter(ids));
         }

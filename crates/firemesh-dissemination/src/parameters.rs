@@ -1,10 +1,12 @@
 //! The live path's tunable values. `docs/protocol.md` explains the principal ones.
 
-pub(crate) use firemesh_link::parameters::{FLOOD_MEMORY_MS, IDLE_DELAY_MS};
+pub(crate) use firemesh_link::parameters::{FLOOD_MEMORY_MS, IDLE_DELAY_MS, MAX_IP_BACKLOG_MS};
 pub(crate) use firemesh_replica::parameters::{
     LIVE_MS, MAX_SIGNATURE_INTERVAL_MS, SEARCH_TIMEOUT_MS, SILENCE_MS,
 };
 pub(crate) use firemesh_types::{Ms, NEVER};
+
+pub const DEADLINE_MS: Ms = 3000;
 
 // Plan.
 
@@ -27,7 +29,7 @@ pub(crate) const MAX_DISTURBANCE_MS: Ms = 30_000;
 /// How long the plan covers a silent unit's last position.
 pub const COVERAGE_RETENTION_MS: Ms = 15 * 60_000;
 /// The percentile of the reported ranges that the plan uses.
-pub(crate) const RANGE_PERCENTILE: usize = 70;
+pub const RANGE_PERCENTILE: usize = 70;
 /// Members that serve one unit alone may be this many, or as many as the others.
 pub(crate) const MIN_SOLE_MEMBER_LIMIT: usize = 6;
 /// A drone is no candidate if this many crews, and this share of those in range, do not hear or trust it.
@@ -49,8 +51,18 @@ pub(crate) const MAX_INTERIM_MS: Ms = 6800;
 /// At this uptime a node has the surveys of the units that started with it.
 pub const STARTUP_MS: Ms = 10_000;
 /// A neighbour that is silent for one signing period and this long is replaced as a member, up to this loss.
-pub(crate) const ABSENCE_MARGIN_MS: Ms = 500;
+pub(crate) const ABSENCE_MARGIN_MS: Ms = 100;
 pub(crate) const MAX_REPLACEMENT_LOSS: f64 = 0.55;
+/// A repeater on duty has failed if it is silent for this long and this many channel delays.
+pub(crate) const MEMBER_SILENCE_MS: Ms = 600;
+pub(crate) const MEMBER_SILENCE_DELAY_COUNT: Ms = 5;
+/// Congestion slows its frames too. Each step above 1 adds this much, up to the limit.
+pub(crate) const CONGESTED_SILENCE_MS: f64 = 200.0;
+pub(crate) const MAX_CONGESTED_SILENCE_MS: f64 = 1200.0;
+/// It may not have sent the bundles that arrived this long before its last frame.
+pub(crate) const UNSENT_BUNDLE_MS: Ms = 300;
+/// A gap of this length between any two overheard frames is a blackout, which silences all members.
+pub(crate) const MIN_SHARED_SILENCE_MS: Ms = 400;
 /// Of the drones in range of each other that have no position, this many replace crews as members.
 pub(crate) const UNLOCATED_MEMBER_COUNT: usize = 2;
 /// A node forwards for this many rounds after a sign that the plan lacks it.
@@ -97,7 +109,7 @@ pub(crate) const PARITY_FACTOR: f64 = 2.6;
 pub(crate) const MIN_PARITY_LOSS: f64 = 0.08;
 /// What the load share leaves for tags and for rogues' requests near a flood, and for repairs
 /// under independent loss.
-pub(crate) const FLOOD_SHARE: f64 = 0.15;
+pub(crate) const FLOOD_SHARE: f64 = 0.25;
 /// The limit of all members' data frames.
 pub(crate) const PUSH_SHARE: f64 = 0.9;
 /// A share is divided among at most this many members, so that an inflated plan cannot throttle them.
@@ -110,6 +122,10 @@ pub(crate) const PACING_SHARE: f64 = 1.0;
 pub(crate) const DIGEST_SHARE: f64 = 0.05;
 /// The interval between digests grows by this many channel delays, so that they yield to a backlog.
 pub(crate) const DIGEST_DELAY_COUNT: Ms = 2;
+/// On a scarce channel it grows by this many latencies too, because few requests would be in time.
+pub(crate) const DIGEST_LATENCY_COUNT: Ms = 3;
+/// Where parity's windows list the items too, full pressure adds this multiple of the interval.
+pub(crate) const CODED_DIGEST_STRETCH: f64 = 2.5;
 /// A bundle of this age goes before records, unless those have waited this long.
 pub(crate) const URGENT_BUNDLE_AGE_MS: Ms = 200;
 pub(crate) const MAX_RECORD_WAIT_MS: Ms = 1000;
@@ -139,9 +155,14 @@ pub const REQUEST_SHARE: Share = define_share(0.08, 10.0, 28, 0.7);
 pub(crate) const RECRUIT_POLL_SHARE: Share = define_share(0.03, 3.0, 20, 1.0);
 pub(crate) const REPAIR_SHARE: Share = define_share(0.2, 16.0, 28, 1.5);
 /// The same budget under independent loss, where no neighbour's request serves the node.
-pub(crate) const LONE_REPAIR_SHARE: Share = define_share(0.2, 16.0, 28, 20.0);
+pub(crate) const LONE_REPAIR_SHARE: Share = define_share(0.2, 32.0, 28, 20.0);
+/// Below this congestion, such a node may spend it on any holder.
+pub(crate) const MAX_LONE_REPAIR_CONGESTION: f64 = 1.2;
 pub const SYNC_SHARE: Share = define_share(0.06, 10.0, 60, 0.6);
-pub(crate) const BLIND_SHARE: Share = define_share(0.1, 5.0, 70, 8.0);
+/// What all origins offer while they get no answer.
+pub(crate) const BLIND_SHARE: f64 = 0.6;
+/// While other frames arrive, those repeats are this many times as far apart.
+pub(crate) const BUSY_BLIND_FACTOR: Ms = 3;
 /// Congestion adds one fix per signature, and it stays for this long after the congestion.
 pub(crate) const CADENCE_HOLD_MS: Ms = 1000;
 /// It stays this long if the congestion has returned within this time.
@@ -151,6 +172,9 @@ pub(crate) const CONGESTED_BACKLOG_BYTES: f64 = 3000.0;
 /// The pressure is 0 up to this congestion, and rises to 1 over this span.
 pub(crate) const CALM_CONGESTION: f64 = 0.7;
 pub(crate) const PRESSURE_SPAN: f64 = 1.0;
+/// The persistence of queues is 0 up to this congestion, and rises to 1 over this span.
+pub(crate) const BURST_CONGESTION: f64 = 4.0;
+pub(crate) const PERSISTENCE_SPAN: f64 = 5.0;
 /// A shorter silence may be a jammer's burst, through which the deadline holds.
 pub(crate) const MIN_BLACKOUT_MS: Ms = 550;
 pub(crate) const MIN_BLACKOUT_NEIGHBOUR_COUNT: usize = 16;
@@ -158,8 +182,50 @@ pub(crate) const MIN_BLACKOUT_NEIGHBOUR_COUNT: usize = 16;
 pub(crate) const UNKNOWN_CONGESTION: f64 = 8.0;
 /// Above this congestion a cadence of one round rises by one.
 pub const CADENCE_CONGESTION: f64 = 2.0;
+/// Most runs arrive by this age and this many latencies.
 pub(crate) const ON_TIME_AGE_MS: Ms = 500;
+pub(crate) const ON_TIME_LATENCY_COUNT: Ms = 6;
 pub(crate) const DOUBLE_CONGESTION_LATENESS_MS: f64 = 400.0;
+
+// Thinning.
+
+/// The stride is the least whose predicted uplinks and pushes fit in this. Other frames take a seventh more.
+pub(crate) const THINNING_SHARE: f64 = 0.83;
+/// What a radio without send reports adds to that prediction, in receipts and needless repeats.
+pub(crate) const IP_DEMAND_FACTOR: f64 = 1.18;
+/// The stride does not rise to save a part of less than this.
+pub(crate) const MIN_FAR_SHARE: f64 = 0.18;
+/// A lower stride must fit in this part of both.
+pub(crate) const THINNING_HYSTERESIS: f64 = 0.9;
+/// It must do so for this many rounds, because each change disturbs the plans.
+pub(crate) const RECOVERY_ROUND_COUNT: usize = 5;
+pub(crate) const MAX_STRIDE: u64 = 4;
+/// The prediction uses the smallest plan of this many rounds, and needs congestion in one of them.
+pub(crate) const THINNING_ROUND_COUNT: usize = 4;
+/// The forwarders that send a bundle of a local slot.
+pub(crate) const LOCAL_COPY_COUNT: usize = 3;
+/// Uplinks keep a thinning channel's queue standing, and forwarders that yield to it leave airtime unused.
+pub(crate) const THINNING_CONTENTION_FACTOR: f64 = 0.4;
+/// Units this near get every run: 1.5 km, and what two units move after the plan's snapshot.
+pub const LOCAL_RANGE_M: f32 = 1650.0;
+
+// Congestion.
+
+/// The repair clock slows once frames wait for this many frame times, down to this rate.
+pub(crate) const CALM_FRAME_COUNT: f64 = 5.0;
+pub(crate) const MIN_REPAIR_RATE: f64 = 0.2;
+/// In a burst, a frame's wait grows with this power of its airtime, relative to a frame of this length.
+pub(crate) const BURST_EXPONENT: f64 = 0.3;
+pub(crate) const SHORT_FRAME_BYTES: usize = 60;
+/// A crew in a fleet with drones takes this part of its share of a full IP channel.
+pub(crate) const CREW_CONTENTION_FACTOR: f64 = 4.0;
+/// Its digests are this much further apart for each time by which the repair clock is slow.
+pub(crate) const CREW_DIGEST_STRETCH_MS: f64 = 200.0;
+/// The longest usual wait of an uplink on a calm, fast channel.
+pub(crate) const UPLINK_BURST_WAIT_MS: Ms = 25;
+/// Most of a node's frames are shorter than a data frame, which waits this many times as long: on a fast channel, and on a slow one.
+pub(crate) const OWN_WAIT_FACTOR: f64 = 2.5;
+pub(crate) const SLOW_OWN_WAIT_FACTOR: f64 = 1.08;
 
 // Uplink and collection.
 
@@ -174,42 +240,47 @@ pub(crate) const MIN_PHASED_UNIT_COUNT: f64 = 80.0;
 /// scarcity adds to it. A longer window has less contention and more latency.
 pub(crate) const WINDOW_FACTOR: f64 = 1100.0;
 pub(crate) const SCARCE_WINDOW_FACTOR: f64 = 600.0;
-pub(crate) const SCARCE_IP_WINDOW_FACTOR: f64 = 1000.0;
-/// An origin that hears no poll repeats its uplink after this long, and a retry after the shorter time.
-pub(crate) const UPLINK_TIMEOUT_MS: Ms = 200;
-pub(crate) const RETRY_TIMEOUT_MS: Ms = 50;
-/// On an IP radio the retry's timeout grows to this at most, so that about four uplinks fit its slot.
-pub(crate) const MAX_IP_RETRY_TIMEOUT_MS: Ms = 100;
-/// If the collector is a crew, the timeout is at most this, and the repeats go on for this much longer.
-pub(crate) const CREW_UPLINK_TIMEOUT_MS: Ms = 80;
-pub(crate) const CREW_UPLINK_EXTENSION_MS: Ms = 600;
-/// Those timeouts and `CLAIM_TIMEOUT_MS` grow by this many channel delays.
+/// An origin that hears no poll repeats its uplink after this long, and the round trip.
+pub(crate) const UPLINK_TIMEOUT_MS: Ms = 80;
+/// The first repeats after a poll are spread over this time, and each later one over half as long.
+pub(crate) const REPEAT_SPREAD_MS: Ms = 20;
+/// The first three uplinks of a run go one at a time, and later ones in growing groups, up to the limit.
+/// From this latency on, each repeat has one more copy.
+pub(crate) const LONG_LATENCY_MS: Ms = 40;
+pub(crate) const MAX_UPLINK_COPY_COUNT: u8 = 4;
+/// Above this congestion, an IP radio's polls are more likely queued than lost.
+pub(crate) const MAX_BLIND_CONGESTION: f64 = 1.8;
+/// A run that its collector has not bundled counts as sent this often, since as little time remains.
+pub(crate) const LATE_UPLINK_COUNT: u8 = 5;
+/// `CLAIM_TIMEOUT_MS` and `RECEIPT_TIMEOUT_MS` grow by this many channel delays.
 pub const TIMEOUT_DELAY_COUNT: Ms = 4;
-/// An origin's timeouts also grow by this for each unit of congestion above 1, because polls are late.
-pub(crate) const TIMEOUT_CONGESTION_MS: f64 = 50.0;
 /// An uplink that the sensor found clear has probably arrived, so its timeout is at least this.
 pub(crate) const CLEAR_TIMEOUT_MS: Ms = 250;
-/// After this many timeouts it tries another collector.
+/// After this many repeats without a poll it tries another collector. A crew gets more, for this much longer.
 pub(crate) const COLLECTOR_ATTEMPT_COUNT: u8 = 3;
+pub(crate) const SPARSE_ATTEMPT_COUNT: u8 = 6;
+pub(crate) const SPARSE_EXTENSION_MS: Ms = 200;
 /// The repeats of one run that the sensor alone may cause. It errs on a quiet channel.
 pub(crate) const MAX_SENSED_REPEAT_COUNT: u8 = 4;
-pub(crate) const MAX_UPLINK_COUNT: u8 = 12;
-pub(crate) const MIN_UPLINK_END_MS: Ms = 500;
-/// Under congestion, collectors poll for this much longer.
-pub(crate) const MAX_UPLINK_EXTENSION_MS: Ms = 150;
+pub(crate) const MIN_UPLINK_END_MS: Ms = 900;
+/// While nearly all runs are on time, an origin sends its own for this much longer.
+pub(crate) const MAX_UPLINK_EXTENSION_MS: Ms = 900;
 pub(crate) const MIN_CLEAR_FRACTION: f64 = 0.35;
 /// An acknowledged run that is in no bundle at this age is lost.
 pub(crate) const BUNDLE_TIMEOUT_MS: Ms = 1000;
-/// If the next run would be late, it is lost earlier: this long after the expected end of collection.
-pub(crate) const BUNDLE_MARGIN_MS: Ms = 260;
+/// Its origin sends it to another collector from this age on, and this long after the acknowledgement.
+pub(crate) const RESEND_AGE_MS: Ms = 900;
+pub(crate) const BUNDLE_MARGIN_MS: Ms = 450;
+/// These and the collector's waits hold if this much time remains after a signature.
+pub(crate) const UNSCALED_BUDGET_MS: Ms = 1500;
 /// An origin avoids a collector that, within this time, has omitted this many acknowledged runs.
 pub(crate) const FAILURE_MEMORY_MS: Ms = 15_000;
 pub(crate) const MAX_FAILURE_COUNT: usize = 2;
-/// Below this congestion, an origin always retries a run that was polled and not acknowledged.
-pub(crate) const MAX_RETRY_CONGESTION: f64 = 4.0;
-/// It also retries at any congestion while this percentage of the live units is on time.
+/// The picture is fresh while this percentage of the live units is on time.
 pub(crate) const FRESH_PERCENTILE: usize = 85;
-/// From this congestion on, an origin neither signs before its turn nor repeats without a poll.
+/// Below this congestion, an overdue run is more likely lost than queued.
+pub(crate) const MAX_LOSS_CONGESTION: f64 = 1.5;
+/// From this congestion on, the channel has no room for an optional frame.
 pub(crate) const MAX_SLACK_CONGESTION: f64 = 2.2;
 /// The percentile of the neighbours' delays that counts there. Queues build only at the senders of data.
 pub(crate) const IP_DELAY_PERCENTILE: usize = 65;
@@ -224,24 +295,26 @@ pub(crate) const POLL_INTERVAL_MS: Ms = 21;
 pub(crate) const POLL_FRAME_COUNT: f64 = 0.7;
 pub(crate) const POLL_DELAY_FACTOR: f64 = 0.7;
 /// Polls end when this many have brought no uplink.
-pub(crate) const QUIET_POLL_COUNT: u8 = 4;
+pub(crate) const QUIET_POLL_COUNT: u8 = 3;
 /// How long after the first uplinks a collector waits for repeats.
 pub(crate) const COLLECT_MS: Ms = 105;
-/// What that grows by if senders can sense none of a 40% loss.
-pub(crate) const LOSS_MARGIN_MS: Ms = 125;
-/// It also grows by this many frame times, by this for each unit of congestion above 0.7, and by
-/// this at full scarcity, because one late bundle costs less airtime than two.
+/// It grows by this many frame times, and by this if senders can sense none of a 40% loss. At full
+/// scarcity, this part of it is stretched as other waits are, because one late bundle costs less airtime than two.
 pub(crate) const COLLECT_FRAME_COUNT: f64 = 3.0;
-pub(crate) const CONGESTED_COLLECT_MS: f64 = 15.0;
-pub(crate) const SCARCE_COLLECT_MS: f64 = 70.0;
-/// The least time between two bundles of one collector and slot.
-pub(crate) const BUNDLE_INTERVAL_MS: Ms = 250;
-/// A run that replaces a lost one is sent within this window, and bundled this long after it arrives.
-pub const RETRY_WINDOW_MS: Ms = 40;
-/// That applies while the first fix that the collector lacks has such an age.
-pub(crate) const RETRY_AGE_MS: std::ops::Range<Ms> = 1500..3000;
-/// A backup bundles a missing run this long, and this many channel delays, after the uplinks end.
-pub(crate) const BACKUP_MARGIN_MS: Ms = 200;
+pub(crate) const FADING_MARGIN_MS: f64 = 200.0;
+pub(crate) const SCARCE_COLLECT_MS: Ms = 250;
+/// A collector polls for the origins that it expects until their slot has this age.
+pub(crate) const EXPECTATION_MS: Ms = 700;
+/// The least time between two bundles of one collector and slot, and the most that congestion makes of it.
+pub(crate) const BUNDLE_INTERVAL_MS: Ms = 130;
+pub(crate) const MAX_BUNDLE_INTERVAL_MS: Ms = 450;
+/// On a scarce channel, backups and origins wait this many latencies longer for a bundle, up to the limit.
+/// A collector waits half as long for further uplinks, up to its own.
+pub(crate) const REPAIR_MARGIN_LATENCY_COUNT: Ms = 8;
+pub(crate) const MAX_REPAIR_MARGIN_MS: Ms = 300;
+pub(crate) const MAX_COLLECT_MARGIN_MS: Ms = 100;
+/// A backup bundles a missing run this long, and this many latencies, after its collector should have.
+pub(crate) const BACKUP_MARGIN_MS: Ms = 280;
 pub(crate) const BACKUP_DELAY_COUNT: Ms = 3;
 
 // Push.
@@ -261,7 +334,7 @@ pub(crate) const CODED_PAYLOAD_FACTOR: f64 = 4.5;
 /// Parity continues until the expected symbols exceed the needed ones by this many deviations.
 pub(crate) const PARITY_DEVIATIONS: f64 = 1.2;
 /// The same margin for requested parity.
-pub(crate) const REPAIR_DEVIATIONS: f64 = 0.5;
+pub(crate) const REPAIR_DEVIATIONS: f64 = 1.2;
 /// Parity waits this long for more bundles, because it protects many better than few.
 pub(crate) const PARITY_HOLD_MS: Ms = 80;
 /// Senders wait for receipts if more than this share of suspect frames arrives. Listeners send them
@@ -270,6 +343,9 @@ pub(crate) const MIN_RECEIPT_RATIO: f64 = 0.15;
 /// The longest wait for a receipt before a suspect frame is repeated: this time and this many frame times.
 pub(crate) const RECEIPT_WAIT_MS: f64 = 50.0;
 pub(crate) const RECEIPT_FRAME_COUNT: f64 = 4.0;
+/// A sender without a sensor waits this long for a receipt, and this many latencies.
+pub(crate) const RECEIPT_TIMEOUT_MS: Ms = 150;
+pub(crate) const RECEIPT_LATENCY_COUNT: Ms = 3;
 /// After this long and this many channel delays, parity goes before new bundles.
 pub(crate) const PARITY_DEADLINE_MS: Ms = 220;
 pub(crate) const PARITY_DELAY_COUNT: Ms = 12;
@@ -282,10 +358,10 @@ pub(crate) const MIN_SENSOR_CONTRAST: f64 = 0.3;
 pub(crate) const RESIDUAL_LOSS: f64 = 0.04;
 pub(crate) const PRESSURE_RESIDUAL_LOSS: f64 = 1.2;
 pub(crate) const MAX_REPEAT_COUNT: u8 = 10;
+/// Early copies end when a bundle has been in this many frames.
+pub(crate) const MAX_COPY_COUNT: usize = 16;
 /// How often one sender repairs an item that seemed to have arrived.
 pub const MAX_REPAIR_COUNT: usize = 3;
-/// A receipt takes ten times as long as a sensor, so a sender without one repeats in groups of up to this.
-pub(crate) const MAX_BLIND_COPY_COUNT: u8 = 3;
 pub(crate) const MIN_FRAME_INTERVAL_MS: Ms = 4;
 /// Frames this far apart are jammed independently, on a radio that states no dwell.
 pub(crate) const INDEPENDENT_INTERVAL_MS: Ms = 10;
@@ -299,12 +375,15 @@ pub(crate) const LISTENER_HOLD_MS: Ms = 150;
 /// the bundle.
 pub(crate) const COVERED_HOLD_MS: Ms = 250;
 pub(crate) const MEMBER_TIMEOUT_MS: Ms = 500;
+/// A listener waits this long for a bundle that a neighbour has pushed, and on a scarce channel for this many latencies.
+pub(crate) const PUSHED_HOLD_MS: Ms = 40;
+pub(crate) const HOLD_LATENCY_COUNT: Ms = 3;
 /// For this long only members that pushed a bundle are asked, because any other holder becomes a forwarder.
 pub(crate) const PUSHER_HOLD_MS: Ms = 900;
 /// Holds and claim timeouts grow by this multiple of the bundles' lateness on a congested channel.
 pub(crate) const BACKLOG_FACTOR: f64 = 1.0;
 /// Without pressure, holds elapse faster by this fraction, because an early request costs little.
-pub(crate) const CALM_HASTE: f64 = 0.7;
+pub(crate) const CALM_HOLD_SPEEDUP: f64 = 0.7;
 /// A node ignores listed items for this long after it joins, because newer runs supersede them.
 pub(crate) const JOIN_QUIET_MS: Ms = 1700;
 /// So it does with what returning units list in the first moments of a heal, and it forwards none of
@@ -383,11 +462,6 @@ pub(crate) const COPY_SHARE: f64 = 0.04;
 pub const FRAGMENT_BYTES: usize = 720;
 /// An item sent this recently may still be on its way to the requester.
 pub const RESEND_GUARD_MS: Ms = 200;
-pub(crate) const MAX_ASSEMBLY_COUNT: usize = 32;
-pub(crate) const MAX_SENDER_ASSEMBLY_COUNT: usize = 4;
-/// It fits 255 fragments of the shortest frame, so a node can pass on whatever it has assembled.
-pub const MAX_ASSEMBLY_BYTES: usize = 30 << 10;
-pub const ASSEMBLY_TIMEOUT_MS: Ms = 10_000;
 /// Silent heads wait this long after a silent unit returns: at most so long in a row, and at most
 /// that share of the time. A unit whose first key request is lost returns a second later, and its
 /// bundle takes up to a slot.
@@ -404,7 +478,7 @@ pub const CHECK_RATE_HZ: f64 = 120.0;
 pub const UNPLANNED_CHECK_RATE_HZ: f64 = 40.0;
 /// How long it tags them for a unit that claims to be flooded. That outlasts one lost run.
 pub(crate) const FLOOD_CLAIM_MS: Ms = 4500;
-pub(crate) const TAG_INTERVAL_MS: Ms = 300;
+pub(crate) const TAG_INTERVAL_MS: Ms = 280;
 /// A sender signs every frame while this many units claim to be flooded, and for this long after a
 /// pause, when few listeners have one of its tokens.
 pub(crate) const MIN_FLOOD_CLAIM_COUNT: usize = 12;
@@ -416,6 +490,8 @@ pub(crate) const MIN_TAGGED_COUNT: usize = 250;
 /// After a check it pauses for this multiple of what the check took beyond its estimate and the margin, up to the limit.
 pub(crate) const VERIFY_PAUSE_FACTOR: Ms = 6;
 pub const VERIFY_MARGIN_MS: Ms = 5;
-pub const MAX_VERIFY_PAUSE_MS: Ms = 250;
+pub const MAX_VERIFY_PAUSE_MS: Ms = 350;
+/// The pause ends this long, and three usual lags, before a waiting run is late.
+pub(crate) const VERIFY_RESERVE_MS: Ms = 150;
 /// How long a listener lets frames wait, so that they share one wake-up.
 pub const RECEIVE_DELAY_MS: Ms = 15;

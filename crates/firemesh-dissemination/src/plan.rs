@@ -1,14 +1,34 @@
 //! The plan of a round: a connected dominating set, as a pure function of the signed picture.
 
-use std::cell::OnceCell;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+mod connectivity;
+mod search;
 
 use firemesh_log::SimulationCache;
 use firemesh_types::{UnitId, mix_pair};
 use fixedbitset::FixedBitSet;
 
+pub use self::connectivity::Graph;
+use self::search::Search;
 use crate::parameters::*;
+
+const BLOCK_BITS: usize = usize::BITS as usize;
+/// Every member sends every unit's runs. Above this product of units and members, airtime is worth more
+/// than rotation, so the smallest set forwards even if it has the same units in each round.
+const MAX_ROTATING_COPY_COUNT: usize = 5400;
+
+/// From this many units and repeaters on, a plan of repeaters is used unless it is this many times as large.
+const MIN_STATIONARY_UNIT_COUNT: usize = 500;
+const MIN_REPEATER_COUNT: usize = 4;
+const MAX_STATIONARY_RATIO: f32 = 2.0;
+
+/// The forwarders of one round.
+#[derive(Clone, Default)]
+pub struct Plan {
+    /// They send every bundle.
+    pub members: FixedBitSet,
+    /// Drones that list and serve bundles where no other round has a second member in range.
+    pub standbys: FixedBitSet,
+}
 
 /// The units and the links that should work between them. Every set has one bit for each unit.
 #[derive(Clone, Default)]
@@ -18,10 +38,13 @@ pub struct Topology {
     pub known: FixedBitSet,
     /// The units of `known` that may become members.
     pub candidates: FixedBitSet,
+    /// The units with a long range: drones, aircraft and repeaters. The others count as crews.
     pub drones: FixedBitSet,
+    /// Those of `drones` that move. It may be shorter than the other sets.
+    pub aircraft: FixedBitSet,
     /// By the number of drones on the link. Zero until a unit has reported one.
     pub ranges_m: [f32; 3],
-    /// For each unit, those that it does not hear or that do not hear it.
+    /// For each unit, those that it does not hear and those that do not hear it. One can be both.
     pub blocked: Vec<Vec<UnitId>>,
 }
 
@@ -31,6 +54,26 @@ pub fn compute_rendezvous_hash(round: u64, unit: usize) -> u64 {
 }
 
 impl Topology {
+    /// Adds a known unit with the next index.
+    pub fn add_unit(&mut self, position: [f32; 2], is_drone: bool, is_candidate: bool) {
+        let unit = self.positions.len();
+        self.positions.push(position);
+        self.blocked.push(Vec::new());
+        for (set, has_unit) in [
+            (&mut self.known, true),
+            (&mut self.drones, is_drone),
+            (&mut self.candidates, is_candidate),
+        ] {
+            set.grow(unit + 1);
+            set.set(unit, has_unit);
+        }
+    }
+
+    pub fn block_link(&mut self, first: UnitId, second: UnitId) {
+        self.blocked[first.to_index()].push(second);
+        self.blocked[second.to_index()].push(first);
+    }
+
     pub fn get_distance_m(&self, first: usize, second: usize) -> Option<f32> {
         (self.known.contains(first) && self.known.contains(second))
             .then(|| self.compute_square_m(first, second).sqrt())
@@ -59,15 +102,15 @@ impl Topology {
         let [east, north] = self.positions[unit];
         let kind = usize::from(self.drones.contains(unit));
         let [crew_limit, drone_limit] = [kind, kind + 1].map(|index| self.ranges_m[index].powi(2));
-        let chunks = self.positions.chunks(usize::BITS as usize);
+        let chunks = self.positions.chunks(BLOCK_BITS);
         let blocks = chunks.zip(self.drones.as_slice()).map(|(chunk, drones)| {
-            let (mut in_crew_range, mut in_drone_range) = (0, 0);
-            for (bit, other) in chunk.iter().enumerate() {
+            // This is most of a search's time. A loop that writes bytes is vectorized, unlike one that writes bits.
+            let mut flags = [0u8; BLOCK_BITS];
+            for (flag, other) in flags.iter_mut().zip(chunk) {
                 let square = (other[0] - east).powi(2) + (other[1] - north).powi(2);
-                in_crew_range |= usize::from(square < crew_limit) << bit;
-                in_drone_range |= usize::from(square < drone_limit) << bit;
+                *flag = u8::from(square < crew_limit) | u8::from(square < drone_limit) << 1;
             }
-            in_crew_range & !drones | in_drone_range & drones
+            pack_flags(&flags, 0) & !drones | pack_flags(&flags, 1) & drones
         });
         let mut neighbours = FixedBitSet::with_capacity_and_blocks(self.known.len(), blocks);
         neighbours.intersect_with(&self.known);
@@ -77,10 +120,24 @@ impl Topology {
         neighbours
     }
 
-    /// Returns the members of `round`. Drones come first, and among them the round's class, so
-    /// that three consecutive rounds have different members wherever there is a choice.
+    /// Returns the members of the smallest plan that the search finds, whatever the round's pool.
+    pub fn compute_smallest_plan(&self, round: u64) -> FixedBitSet {
+        Search::new(self, round).find_forwarders(&self.candidates, &FixedBitSet::new())
+    }
+
+    /// Returns the members of `round`, if the previous round had this topology too.
     pub fn compute_plan(&self, round: u64) -> FixedBitSet {
-        self.complete_plan(round, &FixedBitSet::new())
+        let previous = self.compute_next_plan(round.saturating_sub(1), &FixedBitSet::new());
+        self.compute_next_plan(round, &previous.members).members
+    }
+
+    /// Returns the plan of `round`, given the members that this function returned for the previous one.
+    pub fn compute_next_plan(&self, round: u64, previous: &FixedBitSet) -> Plan {
+        static PLANS: SimulationCache<blake3::Hash, Plan> = SimulationCache::new(1 << 12);
+        PLANS.get_or_compute(
+            || self.hash_plan_inputs(round, previous),
+            || self.search_plan(round, previous),
+        )
     }
 
     /// Returns `members` with those that cover and connect the rest.
@@ -88,7 +145,12 @@ impl Topology {
         static PLANS: SimulationCache<blake3::Hash, FixedBitSet> = SimulationCache::new(1 << 12);
         PLANS.get_or_compute(
             || self.hash_plan_inputs(round, members),
-            || self.search_plan(round, members),
+            || {
+                let preferred = self
+                    .select_stationary()
+                    .unwrap_or_else(|| self.select_class(round));
+                Search::new(self, round).find_forwarders(&preferred, members)
+            },
         )
     }
 
@@ -98,12 +160,13 @@ impl Topology {
             known,
             candidates,
             drones,
+            aircraft,
             ranges_m,
             blocked,
         } = self;
         let mut bytes = Vec::with_capacity(16 * positions.len());
         bytes.extend(round.to_le_bytes());
-        for set in [known, candidates, drones, members] {
+        for set in [known, candidates, drones, aircraft, members] {
             bytes.extend(set.len().to_le_bytes());
             bytes.extend(set.as_slice().iter().flat_map(|block| block.to_le_bytes()));
         }
@@ -118,26 +181,65 @@ impl Topology {
         blake3::hash(&bytes)
     }
 
-    fn search_plan(&self, round: u64, members: &FixedBitSet) -> FixedBitSet {
-        let mut preferred = self.candidates.clone();
+    fn search_plan(&self, round: u64, previous: &FixedBitSet) -> Plan {
+        let (search, no_units) = (Search::new(self, round), FixedBitSet::new());
+        let mut members = search.find_forwarders(&self.select_pool(round, previous), &no_units);
+        if members.count_ones(..) * self.known.count_ones(..) > MAX_ROTATING_COPY_COUNT {
+            let smallest = search.find_forwarders(&self.candidates, &no_units);
+            members = std::cmp::min_by_key(members, smallest, |set| set.count_ones(..));
+        }
+        if let Some(stationary) = self.select_stationary() {
+            let stable = search.find_forwarders(&stationary, &no_units);
+            if stable.count_ones(..) as f32 <= MAX_STATIONARY_RATIO * members.count_ones(..) as f32
+            {
+                members = stable;
+            }
+        }
+        Plan {
+            standbys: search.find_standbys(&members, previous),
+            members,
+        }
+    }
+
+    /// Returns the candidates without the aircraft, if the fleet is large and has enough repeaters. Their links
+    /// last, so that nodes with different pictures agree on the plan, and wind does not ground them.
+    fn select_stationary(&self) -> Option<FixedBitSet> {
+        let mut stationary = self.candidates.clone();
+        stationary.difference_with(&self.aircraft);
+        (self.has_repeater_plan() && stationary != self.candidates).then_some(stationary)
+    }
+
+    /// Returns whether the plans prefer repeaters, and so hardly rotate.
+    pub fn has_repeater_plan(&self) -> bool {
+        self.known.count_ones(..) >= MIN_STATIONARY_UNIT_COUNT
+            && (&self.drones & &self.candidates).difference_count(&self.aircraft)
+                >= MIN_REPEATER_COUNT
+    }
+
+    /// Returns the candidates that `round` prefers, so that no unit is preferred in two consecutive
+    /// rounds, or forwards twice in one cycle of three. The first round has its class. The other two
+    /// share theirs, because a larger pool has a smaller cover. Only the third depends on `previous`,
+    /// so nodes that disagree in one round agree again in the next cycle.
+    fn select_pool(&self, round: u64, previous: &FixedBitSet) -> FixedBitSet {
+        const { assert!(CLASS_COUNT == 3) };
+        let first_class = self.select_class(round - round % CLASS_COUNT);
+        let mut others = self.candidates.clone();
+        others.difference_with(&first_class);
+        match round % CLASS_COUNT {
+            0 => return first_class,
+            1 => {}
+            _ => others.difference_with(previous),
+        }
+        others
+    }
+
+    /// Returns the candidates whose turn it is in `round`.
+    fn select_class(&self, round: u64) -> FixedBitSet {
+        let mut class = self.candidates.clone();
         for unit in self.candidates.ones() {
-            preferred.set(unit, (unit as u64 + round).is_multiple_of(CLASS_COUNT));
+            class.set(unit, (unit as u64 + round).is_multiple_of(CLASS_COUNT));
         }
-        let search = Search {
-            topology: self,
-            round,
-            preferred,
-            neighbours: vec![OnceCell::new(); self.known.len()],
-        };
-        let mut served = search.find_served();
-        for member in members.ones() {
-            served.difference_with(search.get_neighbours(member));
-        }
-        let mut plan = search.find_cover(&served);
-        search.merge_members(&mut plan, &served);
-        plan.union_with(members);
-        search.connect_members(&mut plan);
-        plan
+        class
     }
 
     /// Ends the candidacy of each drone that many crews in range have reported. A liar that deceives
@@ -146,7 +248,7 @@ impl Topology {
         for drone in Vec::from_iter(self.candidates.intersection(&self.drones)) {
             let reporters = self.blocked[drone].iter().map(|unit| unit.to_index());
             let report_count = reporters
-                .filter(|unit| !self.drones.contains(*unit))
+                .filter(|unit| !self.drones.contains(*unit) && self.is_in_range(drone, *unit, 1.0))
                 .count();
             if report_count >= MIN_EXCLUSION_REPORT_COUNT {
                 let linked_count = self.find_neighbours(drone).difference_count(&self.drones);
@@ -164,194 +266,31 @@ impl Topology {
         let (from, to) = (self.positions[first], self.positions[second]);
         (from[0] - to[0]).powi(2) + (from[1] - to[1]).powi(2)
     }
-}
 
-struct Search<'a> {
-    topology: &'a Topology,
-    round: u64,
-    preferred: FixedBitSet,
-    neighbours: Vec<OnceCell<FixedBitSet>>,
-}
-
-impl Search<'_> {
-    fn get_neighbours(&self, unit: usize) -> &FixedBitSet {
-        self.neighbours[unit].get_or_init(|| self.topology.find_neighbours(unit))
-    }
-
-    /// Returns the units that the plan covers. A silent unit among mostly silent drones is in another
-    /// part of the mesh, whose own members serve it when it returns.
-    fn find_served(&self) -> FixedBitSet {
-        let Topology {
-            known,
-            candidates,
-            drones,
-            ..
-        } = self.topology;
-        let (mut served, live_drones) = (known.clone(), candidates & drones);
-        for unit in known.difference(candidates) {
-            let neighbours = self.get_neighbours(unit);
-            served.set(
-                unit,
-                2 * neighbours.intersection_count(&live_drones)
-                    >= neighbours.intersection_count(drones),
-            );
-        }
-        served
-    }
-
-    fn find_cover(&self, served: &FixedBitSet) -> FixedBitSet {
-        let Topology {
-            known,
-            candidates,
-            drones,
-            ..
-        } = self.topology;
-        let tiers = [
-            &self.preferred & drones,
-            candidates & drones,
-            self.preferred.clone(),
-            candidates.clone(),
-        ];
-        let mut cover = self.find_small_cover(served, &tiers[0]);
-        let (mut uncovered, mut sole_count) = (served.clone(), 0);
-        for unit in &cover {
-            uncovered.difference_with(self.get_neighbours(*unit));
-        }
-        for mut tier in tiers {
-            if uncovered.count_ones(..) < tier.count_ones(..) {
-                let mut useful = FixedBitSet::with_capacity(known.len());
-                uncovered
-                    .ones()
-                    .for_each(|unit| useful.union_with(self.get_neighbours(unit)));
-                tier.intersect_with(&useful);
-            }
-            loop {
-                // Drones have the longer range and are covered along the way, so crews count first.
-                let mut uncovered_crews = uncovered.clone();
-                uncovered_crews.difference_with(drones);
-                let score_unit = |unit| {
-                    let count_gain = |units| self.get_neighbours(unit).intersection_count(units);
-                    let tie_breaker = compute_rendezvous_hash(self.round, unit);
-                    (
-                        count_gain(&uncovered_crews),
-                        count_gain(&uncovered),
-                        tie_breaker,
-                        unit,
-                    )
-                };
-                let Some((_, gain @ 1.., _, unit)) = tier.ones().map(score_unit).max() else {
-                    break;
-                };
-                // One false position or survey asks for one member, so this caps what liars add.
-                if gain == 1 && sole_count >= MIN_SOLE_MEMBER_LIMIT.max(cover.len() - sole_count) {
-                    break;
-                }
-                sole_count += usize::from(gain == 1);
-                uncovered.difference_with(self.get_neighbours(unit));
-                cover.push(unit);
-            }
-        }
-        let mut plan = FixedBitSet::with_capacity(known.len());
-        plan.extend(cover.iter().copied());
-        for unit in cover {
-            let mut exclusive = self.get_neighbours(unit) & served;
-            for other in plan.ones().filter(|other| *other != unit) {
-                exclusive.difference_with(self.get_neighbours(other));
-            }
-            plan.set(unit, !exclusive.is_clear());
-        }
-        plan
-    }
-
-    /// Returns few of `drones` that cover every unit of `served` for which there is a choice of them.
-    fn find_small_cover(&self, served: &FixedBitSet, drones: &FixedBitSet) -> Vec<usize> {
-        let mut sets = Vec::from_iter(drones.ones().map(|unit| (unit, self.get_neighbours(unit))));
-        sets.sort_by_key(|(unit, _)| compute_rendezvous_hash(self.round, *unit));
-        super::set_cover::find_cover(served, &sets)
-    }
-
-    /// Replaces two members by one preferred drone wherever that covers as much, which a greedy choice misses.
-    fn merge_members(&self, plan: &mut FixedBitSet, served: &FixedBitSet) {
-        let members = Vec::from_iter(plan.intersection(&self.topology.drones));
-        let pairs =
-            (0..members.len()).flat_map(|index| (0..index).map(move |other| [index, other]));
-        for [first, second] in pairs.map(|pair| pair.map(|index| members[index])) {
-            if !plan.contains(first)
-                || !plan.contains(second)
-                || !self.topology.is_in_range(first, second, 1.0)
-            {
-                continue;
-            }
-            let mut exclusive =
-                &(self.get_neighbours(first) | self.get_neighbours(second)) & served;
-            for other in plan.ones().filter(|other| ![first, second].contains(other)) {
-                exclusive.difference_with(self.get_neighbours(other));
-            }
-            let mut drones = self.preferred.intersection(&self.topology.drones);
-            if let Some(unit) = drones.find(|unit| exclusive.is_subset(self.get_neighbours(*unit)))
-            {
-                plan.remove(first);
-                plan.remove(second);
-                plan.insert(unit);
-            }
-        }
-    }
-
-    /// Grows a connected part by the cheapest path to another member, until it has them all.
-    fn connect_members(&self, plan: &mut FixedBitSet) {
-        let mut connected = FixedBitSet::with_capacity(plan.len());
-        while let Some(first) = plan.difference(&connected).next() {
-            for unit in self.find_path(plan, &connected).unwrap_or(vec![first]) {
-                plan.insert(unit);
-                connected.insert(unit);
-            }
-        }
-    }
-
-    fn find_path(&self, plan: &FixedBitSet, connected: &FixedBitSet) -> Option<Vec<usize>> {
-        let mut parents = vec![None; plan.len()];
-        let mut unvisited = self.topology.candidates.clone();
-        unvisited.difference_with(connected);
-        let mut heap = BinaryHeap::from_iter(connected.ones().map(|unit| Reverse((0, 0, unit))));
-        let last_link = 'search: {
-            while let Some(Reverse((cost, _, unit))) = heap.pop() {
-                let reached = self.get_neighbours(unit) & &unvisited;
-                if let Some(member) = reached.intersection(plan).next() {
-                    break 'search [unit, member];
-                }
-                unvisited.difference_with(&reached);
-                for other in reached.ones() {
-                    parents[other] = Some(unit);
-                    let tie_breaker = compute_rendezvous_hash(self.round, other);
-                    heap.push(Reverse((cost + self.get_cost(other), tie_breaker, other)));
-                }
-            }
-            self.find_bridge(&unvisited)?
-        };
-        let path = std::iter::successors(Some(last_link[0]), |unit| parents[*unit]);
-        Some(path.chain([last_link[1]]).collect())
-    }
-
-    fn get_cost(&self, unit: usize) -> u32 {
-        4 + u32::from(!self.preferred.contains(unit))
-            + 4 * u32::from(!self.topology.drones.contains(unit))
-    }
-
-    /// Candidates that no nominal link reaches are heard all the same, so the ranges are too low.
-    /// Returns the link to them that is most likely to work.
+    /// Candidates that no nominal link reaches are heard all the same, so a range is too low or a report
+    /// is false. Returns the link to them that is most likely to work: by its reports, then by its length.
     fn find_bridge(&self, unreached: &FixedBitSet) -> Option<[usize; 2]> {
-        let topology = self.topology;
-        let reached = Vec::from_iter(topology.candidates.difference(unreached));
+        let reached = Vec::from_iter(self.candidates.difference(unreached));
         let links = (unreached.ones()).flat_map(|to| reached.iter().map(move |from| [*from, to]));
-        let get_square_ratio = |[from, to]: [usize; 2]| {
-            topology.compute_square_m(from, to) / topology.get_range_m(from, to).powi(2)
-        };
-        links
-            .map(|link| (get_square_ratio(link), link))
-            .filter(|(ratio, [from, to])| {
-                *ratio < MAX_BRIDGE_RATIO.powi(2) && !topology.is_blocked(*from, *to)
+        let rank_link = |[from, to]: [usize; 2]| {
+            let square_ratio = self.compute_square_m(from, to) / self.get_range_m(from, to).powi(2);
+            (square_ratio < MAX_BRIDGE_RATIO.powi(2)).then(|| {
+                let reports = self.blocked[from]
+                    .iter()
+                    .filter(|unit| unit.to_index() == to);
+                // Floats that are not negative have the order of their bits.
+                (reports.count(), square_ratio.to_bits(), [from, to])
             })
-            .min_by(|first, second| first.0.total_cmp(&second.0))
-            .map(|(_, link)| link)
+        };
+        links.filter_map(rank_link).min().map(|(_, _, link)| link)
     }
+}
+
+/// Returns bit `bit_index` of each of `flags`.
+fn pack_flags(flags: &[u8; BLOCK_BITS], bit_index: u32) -> usize {
+    flags.as_chunks().0.iter().rfold(0, |block, bytes| {
+        let bits = u64::from_le_bytes(*bytes) >> bit_index & 0x0101_0101_0101_0101;
+        // The product gathers the low bits of the eight bytes in its top byte.
+        block << 8 | (bits.wrapping_mul(0x0102_0408_1020_4080) >> 56) as usize
+    })
 }

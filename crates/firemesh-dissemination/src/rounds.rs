@@ -10,7 +10,7 @@ pub trait RoundTiming {
 
     fn to_first_slot(self, round: u64) -> Slot;
 
-    /// An origin sends a run until its slot has this age.
+    /// An origin sends a run until its slot has this age, and longer only while few others do.
     fn get_uplink_end_ms(self) -> Ms;
 
     /// Returns whether the next slot's run comes too late to replace a lost one.

@@ -55,7 +55,8 @@ pub fn set_slot_age(context: &mut Context, age_ms: Ms) {
 
 pub fn set_head(context: &mut Context, identity: &Identity, slot: Slot) {
     context.replica.ledger.set_head(Head {
-        first_slot: 0,
+        signed_slot: slot,
+        max_used_slot: 0,
         received_slot: 0,
         key: identity.certificate.key,
         slot,

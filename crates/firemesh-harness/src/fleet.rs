@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use firemesh_check::record::NodeKind;
-use firemesh_log::{Authority, AuthorityError, MAX_CALLSIGN_BYTES, Record, Roster};
+use firemesh_log::{
+    Authority, AuthorityError, MAX_CALLSIGN_BYTES, Record, Roster, UnitDescription,
+};
 use firemesh_types::{HopKey, KeyId, Slot, UnitId, UnitKind, UnixMs};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -54,13 +56,20 @@ impl Fleet {
             .enumerate())
         .map(|(unit_index, group)| {
             (
-                format_callsign(&group.name, unit_index),
-                to_certified_kind(group.kind),
+                UnitDescription {
+                    role: group.role,
+                    net: (scenario.find_net_index(group_indexes[unit_index]))
+                        .and_then(to_certified_net),
+                    ..UnitDescription::new(
+                        &format_callsign(&group.name, unit_index),
+                        to_certified_kind(group.kind),
+                    )
+                },
                 rng.random(),
             )
         })
         .collect();
-        let identities = authority.enroll_all(&units)?;
+        let identities = authority.enroll_units(units)?;
         let members: Vec<Member> = (identities.iter().zip(group_indexes))
             .map(|(identity, group_index)| Member {
                 callsign: identity.certificate.callsign.clone(),
@@ -120,16 +129,22 @@ impl Fleet {
     }
 }
 
-/// Certificates have two kinds, so each other kind is enrolled as the one whose ranges it has.
-fn to_certified_kind(kind: NodeKind) -> UnitKind {
+pub(crate) fn to_certified_net(net_index: usize) -> Option<String> {
+    (net_index > 0).then(|| net_index.to_string())
+}
+
+pub fn to_certified_kind(kind: NodeKind) -> UnitKind {
     match kind {
-        NodeKind::Crew | NodeKind::Viewer => UnitKind::Crew,
-        NodeKind::Drone | NodeKind::Repeater | NodeKind::Aircraft => UnitKind::Drone,
+        NodeKind::Crew => UnitKind::Crew,
+        NodeKind::Drone => UnitKind::Drone,
+        NodeKind::Repeater => UnitKind::Repeater,
+        NodeKind::Aircraft => UnitKind::Aircraft,
+        NodeKind::Viewer => UnitKind::Viewer,
     }
 }
 
 /// The unit id makes the callsign unique, however much of the group's name is cut off.
-fn format_callsign(group_name: &str, unit_index: usize) -> String {
+pub fn format_callsign(group_name: &str, unit_index: usize) -> String {
     let suffix = format!("-{unit_index}");
     let name = group_name.trim_start();
     format!(

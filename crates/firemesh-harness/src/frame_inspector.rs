@@ -4,12 +4,13 @@ use firemesh_check::record::{Content, FramePart};
 use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags, is_unsigned};
 use firemesh_dissemination::wire::item::{Item, compute_item_id};
 use firemesh_dissemination::wire::parity::Parity;
-use firemesh_dissemination::wire::poll::Poll;
 use firemesh_dissemination::wire::request::Envelope;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
 use firemesh_log::decode_bundle_header;
+use firemesh_proto::wire::sync_frame::decode_sync_body;
 use firemesh_replica::item::decode_report_item;
+use firemesh_sync::SyncMessage;
 use firemesh_types::{Slot, UnixMs};
 
 /// Returns the parts of `frame`, which is on air at `now_ms`, in `current_slot`. A frame that has
@@ -25,13 +26,6 @@ fn decode_parts(frame: &[u8], now_ms: UnixMs, current_slot: Slot) -> Option<Vec<
             unit: header.sender,
             slot: Uplink::decode(frame, current_slot)?.slot,
         },
-        FrameKind::Poll => {
-            let poll = Poll::decode(Stamp::decode(body)?.1, current_slot)?;
-            Content::Poll {
-                slot: poll.slot,
-                units: poll.received,
-            }
-        }
         FrameKind::Request => {
             let envelope = Envelope::decode(frame, now_ms)?;
             Content::Request {
@@ -41,6 +35,9 @@ fn decode_parts(frame: &[u8], now_ms: UnixMs, current_slot: Slot) -> Option<Vec<
         }
         FrameKind::Broadcast => return decode_broadcast(frame, body, now_ms, current_slot),
         FrameKind::KeyRequest => Content::KeyRequest,
+        FrameKind::Sync if matches!(decode_sync_body(body)?.0, SyncMessage::Status(_)) => {
+            Content::KeyRequest
+        }
         _ => return None,
     };
     Some(vec![create_part(frame.len(), content)])
@@ -61,6 +58,13 @@ fn decode_broadcast(
         let (message, _) = (ReceiverTags::decode(body)?.1).split_last_chunk::<SIGNATURE_BYTES>()?;
         Broadcast::decode(stamp, message, current_slot)?
     };
+    for poll in &broadcast.polls {
+        let content = Content::Poll {
+            slot: poll.slot,
+            units: poll.received.clone(),
+        };
+        parts.push(create_part(poll.measure_length(), content));
+    }
     for bytes in &broadcast.items {
         parts.push(create_part(bytes.len(), describe_item(bytes)?));
     }

@@ -585,5 +585,8 @@ fn a_viewer_gets_no_epoch_and_repeaters_and_aircraft_have_the_ranges_of_drones()
     assert_eq!(send_frame(&mut director, 2.0, 3, 10), [4]);
     let certificates = &director.get_fleet().roster.certificates;
     let kinds = [0, 4, 6].map(|unit| certificates[unit].kind);
-    assert_eq!(kinds, [UnitKind::Crew, UnitKind::Drone, UnitKind::Drone]);
+    assert_eq!(
+        kinds,
+        [UnitKind::Viewer, UnitKind::Repeater, UnitKind::Aircraft]
+    );
 }

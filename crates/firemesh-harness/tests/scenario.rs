@@ -290,31 +290,26 @@ fn impossible_delays_and_far_deadlines_are_refused() {
 }
 
 #[test]
-fn nets_backhauls_and_messages_are_refused_as_unsupported() {
-    parse_text(&format!("{BASE}nets = [\"main\"]")).unwrap();
-    let event = |action| format!("{BASE}[[event]]\nat_s = 1\naction = \"{action}\"\nto = []");
+fn impossible_nets_and_backhauls_are_refused() {
+    parse_text(&format!("{BASE}nets = []\nbackhaul = \"hub\"")).unwrap();
+    let outage = "[[event]]\nat_s = 1\naction = \"backhaul_outage\"\nduration_s = 1";
+    let group_name = &parse_text(BASE).unwrap().groups[0].name;
     for (text, expected) in [
-        (format!("{BASE}nets = []"), "13: nets = []"),
+        ("nets = []", "needs a backhaul"),
+        ("nets = ['a', 'b', 'c']", "at most two radios"),
+        ("nets = ['a', 'a']", "has one name twice"),
         (
-            format!("{BASE}nets = [\"main\", \"air\"]"),
-            "13: nets = [\"main\", \"air\"]",
+            "backhaul = \"client\"",
+            "needs a group with backhaul = \"hub\"",
         ),
-        (format!("{BASE}backhaul = \"hub\""), "13: backhaul"),
-        (format!("{BASE}role = \"command\""), "13: role"),
-        (format!("{BASE}[backhaul]\nloss = 0.01"), "13: [backhaul]"),
-        (event("backhaul_outage"), "15: action \"backhaul_outage\""),
-        (event("emergency"), "15: action \"emergency\""),
-        (event("order"), "15: action \"order\""),
+        ("[backhaul]\nloss = 1", "test.toml:14: "),
         (
-            format!("informational = [\"messages\"]\n{BASE}"),
-            "1: the promise \"messages\"",
+            &format!("{outage}\ngroup = {group_name:?}"),
+            "has no backhaul",
         ),
     ] {
-        let error = parse_text(&text).unwrap_err();
-        assert!(
-            error.starts_with(&format!("test.toml:{expected} is not supported: ")),
-            "{error}"
-        );
+        let error = parse_text(&format!("{BASE}{text}")).unwrap_err();
+        assert!(error.contains(expected), "{error}");
     }
 }
 

@@ -13,11 +13,11 @@ use firemesh_types::UnixMs;
 use serde::Deserialize;
 
 use crate::datum_confirmation::{REMEDY, describe_unknown_datum};
-use crate::distance::compute_distance_m;
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch};
 use crate::gpsd_selection::{DeviceFix, DeviceSelector, MAX_RECEIVER_COUNT};
-use crate::nmea::NmeaDecoder;
-use crate::time::{DAY_MS, parse_time};
+use crate::gpsd_shared_sentences::{SharedSentences, is_same_fix};
+use crate::nmea::{DATUM_QUERY, NmeaDecoder};
+use crate::time::parse_time;
 use crate::velocity::to_ground_velocity_mps;
 
 /// Returns what a client sends after connecting, to receive reports. With `device`, gpsd sends no
@@ -48,10 +48,16 @@ fn may_be_receiver(device: &str) -> bool {
             .any(|scheme| device.starts_with(scheme))
 }
 
+/// gpsd parses the sentences that another gpsd passes on, whichever receiver's they are, and
+/// reports them again under that daemon's address.
+fn is_other_daemon(device: &str) -> bool {
+    device.starts_with("gpsd://") && !device.contains('#')
+}
+
 /// gpsd's manual says that time may be wrong until this many consecutive 3D fixes.
 const SETTLING_FIX_COUNT: u8 = 3;
-/// A sentence of a report's time is that device's if their positions differ only by rounding.
-const MAX_ROUNDING_ERROR_M: f64 = 0.5;
+/// The `native` field of a device that speaks NMEA.
+const NMEA_DRIVER_MODE: u8 = 0;
 const MODE_UNKNOWN: u8 = 0;
 const MODE_2D: u8 = 2;
 const MODE_3D: u8 = 3;
@@ -77,6 +83,8 @@ pub struct GpsdDecoder {
     expects_other_datum: bool,
     /// The closed receivers that were last known to use another datum.
     other_datum_devices: BTreeSet<String>,
+    /// For the main connection, until they are taken.
+    requests: String,
     warning: Option<String>,
 }
 
@@ -90,6 +98,8 @@ struct Receiver {
     consecutive_fix_count: u8,
     last_counted_ms: UnixMs,
     sentences: NmeaDecoder,
+    shared_sentences: SharedSentences,
+    is_datum_queried: bool,
     /// The latest epoch whose sentences gave no fix.
     no_fix_time_ms: Option<UnixMs>,
     /// From the latest sky view that has one.
@@ -151,15 +161,17 @@ impl GpsdDecoder {
                 }
                 let paths = Vec::from_iter(devices.iter().map(|device| device.path.as_str()));
                 self.selector.set_listed_devices(&paths);
-                paths
-                    .into_iter()
-                    .for_each(|path| self.add_listed_device(path));
+                for device in &devices {
+                    self.add_listed_device(&device.path, &device.driver);
+                }
             }
-            Ok(Message::Device { path, activated }) if activated == 0 => {
+            Ok(Message::Device {
+                path, activated, ..
+            }) if activated == 0 => {
                 self.selector.deselect_device(&path);
                 self.remove_receiver(&path);
             }
-            Ok(Message::Device { path, .. }) => self.add_listed_device(&path),
+            Ok(Message::Device { path, driver, .. }) => self.add_listed_device(&path, &driver),
             Ok(Message::Sky { device, used_count }) => {
                 if let Some(receiver) = self.receivers.get_mut(&device)
                     && !receiver.has_own_connection
@@ -209,6 +221,11 @@ impl GpsdDecoder {
         receiver.assembler.flush_epoch()
     }
 
+    /// Returns what to send on the main connection after the last line.
+    pub fn take_requests(&mut self) -> String {
+        std::mem::take(&mut self.requests)
+    }
+
     /// Returns what the last line showed to be wrong with the setup.
     pub fn take_warning(&mut self) -> Option<String> {
         self.warning.take().or(self.selector.warning.take())
@@ -219,9 +236,20 @@ impl GpsdDecoder {
         is_watchable(device) && !self.selector.has_configured_device()
     }
 
-    fn add_listed_device(&mut self, device: &str) {
-        if may_be_receiver(device) && !self.selector.has_configured_device() {
-            self.add_receiver(device);
+    /// Asks each NMEA receiver for its datum. The answer arrives before its time has settled.
+    fn add_listed_device(&mut self, device: &str, driver: &Driver) {
+        if !may_be_receiver(device) || !self.selector.is_candidate(device) {
+            return;
+        }
+        self.add_receiver(device);
+        if let Some(receiver) = self.receivers.get_mut(device)
+            && driver.name.is_some()
+            && driver.native == Some(NMEA_DRIVER_MODE)
+            && !std::mem::replace(&mut receiver.is_datum_queried, true)
+        {
+            let hex_text = String::from_iter(DATUM_QUERY.iter().map(|byte| format!("{byte:02x}")));
+            let options = serde_json::json!({"path": device, "hexdata": hex_text});
+            self.requests += &format!("?DEVICE={options};\n");
         }
     }
 
@@ -264,15 +292,24 @@ impl GpsdDecoder {
         // Whichever device sent it, it may be about one whose sentences come no other way.
         let mut sentences = NmeaDecoder::default();
         sentences.decode_line(line);
-        if sentences.has_other_datum() {
-            let separate = BTreeSet::from_iter(self.list_separate_devices().map(str::to_owned));
-            for (device, receiver) in &mut self.receivers {
-                receiver.expects_other_datum |= !separate.contains(device);
+        let degraded_observation = sentences.take_degraded_observation();
+        let separate = BTreeSet::from_iter(self.list_separate_devices().map(str::to_owned));
+        let receivers = self.receivers.iter_mut();
+        for (_, receiver) in receivers.filter(|(device, _)| !separate.contains(*device)) {
+            receiver.expects_other_datum |= sentences.has_other_datum();
+            if let Some(observation) = degraded_observation {
+                receiver.note_late_withdrawal(&observation);
+                (receiver.shared_sentences).add_degraded_observation(observation);
+            } else if sentences.has_2d_gsa() {
+                receiver.shared_sentences.add_2d_gsa();
             }
         }
     }
 
     fn handle_main_report(&mut self, report: &TpvReport, epochs: &mut Vec<ReceiverEpoch>) {
+        if is_other_daemon(&report.device) && !self.selector.is_configured(&report.device) {
+            return;
+        }
         self.add_receiver(&report.device);
         let Some(receiver) = self.receivers.get(&report.device) else {
             return;
@@ -315,25 +352,23 @@ impl GpsdDecoder {
     }
 }
 
-fn is_same_fix(fix: Option<DeviceFix>, observation: &Observation) -> bool {
-    (fix.zip(observation.position_deg)).is_some_and(|((time_ms, own_deg), other_deg)| {
-        time_ms.rem_euclid(DAY_MS) == observation.time_of_day_ms
-            && compute_distance_m(own_deg, other_deg) <= MAX_ROUNDING_ERROR_M
-    })
-}
-
 impl Receiver {
     fn handle_sentence(&mut self, line: &[u8]) {
         for ReceiverEpoch { epoch, .. } in self.sentences.decode_line(line) {
             self.no_fix_time_ms = epoch.fix.is_none().then_some(epoch.time_ms);
         }
         self.expects_other_datum |= self.sentences.has_other_datum();
-        if let Some(observation) = self.sentences.take_invalid_observation() {
-            self.has_late_withdrawal |= is_same_fix(self.last_fix, &observation);
+        if let Some(observation) = self.sentences.take_degraded_observation() {
+            self.note_late_withdrawal(&observation);
         }
         if let Some(velocity_mps) = self.sentences.take_vtg_velocity_mps() {
             self.assembler.push_untimed_velocity(velocity_mps);
         }
+    }
+
+    fn note_late_withdrawal(&mut self, observation: &Observation) {
+        self.has_late_withdrawal |=
+            observation.is_invalid && is_same_fix(self.last_fix, observation);
     }
 
     fn count_satellites(&mut self, used_count: Option<u16>) {
@@ -365,8 +400,9 @@ impl Receiver {
     /// Returns the time of `report`, and what of it the receiver's sentences leave.
     fn convert_report(&mut self, report: &TpvReport) -> Option<(UnixMs, Observation)> {
         let time_ms = parse_time(&report.time).ok()?;
-        let mut is_withdrawn =
-            self.no_fix_time_ms == Some(time_ms) || self.sentences.has_invalid_sentence(time_ms);
+        let mut is_withdrawn = self.no_fix_time_ms == Some(time_ms)
+            || self.sentences.has_invalid_sentence(time_ms)
+            || self.shared_sentences.is_withdrawn(report.get_fix());
         if let Some(fix) = report.get_fix()
             && (self.last_fix.replace(fix)).is_some_and(|(last_ms, _)| last_ms != time_ms)
         {
@@ -382,6 +418,7 @@ impl Receiver {
             || is_withdrawn && report.status != Some(STATUS_SENSOR_FUSION);
         observation.is_2d |= (self.sentences.is_height_assumed())
             .unwrap_or(matches!(self.used_satellite_count, Some(1..=3)));
+        observation.is_2d |= (self.shared_sentences).update_height_state(time_ms, report.get_fix());
         // gpsd fills in a missing separation from a 5 degree grid, which is metres off.
         if self.sentences.lacks_separation() && observation.altitude_msl_m.is_some() {
             observation.altitude_hae_m = None;
@@ -413,6 +450,8 @@ enum Message {
     Device {
         path: String,
         activated: serde_json::Value,
+        #[serde(flatten)]
+        driver: Driver,
     },
     #[serde(rename = "SKY")]
     Sky {
@@ -430,6 +469,16 @@ enum Message {
 struct ListedDevice {
     #[serde(default)]
     path: String,
+    #[serde(flatten)]
+    driver: Driver,
+}
+
+#[derive(Deserialize)]
+struct Driver {
+    /// gpsd writes nothing to a device until it has identified one.
+    #[serde(rename = "driver")]
+    name: Option<String>,
+    native: Option<u8>,
 }
 
 /// The legacy `alt` field is not read, because its datum is undefined.

@@ -81,6 +81,14 @@ impl DeviceSelector {
         self.configured_device.is_some()
     }
 
+    pub fn is_configured(&self, device: &str) -> bool {
+        self.configured_device.as_deref() == Some(device)
+    }
+
+    pub fn is_candidate(&self, device: &str) -> bool {
+        !self.has_configured_device() || self.is_configured(device)
+    }
+
     /// Returns whether `device` is certain to be the unit's own receiver.
     pub fn is_read(&self, device: &str) -> bool {
         self.selected_device.as_deref() == Some(device) && !self.is_contradicted

@@ -9,9 +9,8 @@ use jiff::civil::{Date, Time};
 use crate::datum_confirmation::{Datum, DatumConfirmation, REMEDY, describe_unknown_datum};
 use crate::epoch::{EpochAssembler, Observation, ReceiverEpoch, is_plausible};
 use crate::time::DAY_MS;
-use crate::velocity::to_ground_velocity_mps;
+use crate::velocity::{MPS_PER_KNOT, to_ground_velocity_mps};
 
-const MPS_PER_KNOT: f64 = 1852.0 / 3600.0;
 /// Autonomous, differential, precise, RTK and float RTK.
 const MEASURED_GNS_MODES: [char; 5] = ['A', 'D', 'P', 'R', 'F'];
 /// Estimated, manual, not valid and simulated.
@@ -48,8 +47,8 @@ pub struct NmeaDecoder {
     has_separations: [Option<bool>; 2],
     /// The times of day at which a GGA, and a GNS, last counted any satellites.
     counted_times_ms: [Option<i64>; 2],
-    /// The latest sentence without a fix, until it is taken.
-    invalid_observation: Option<Observation>,
+    /// The latest sentence without a fix or with too few satellites for a height, until it is taken.
+    degraded_observation: Option<Observation>,
     /// The time of day of the latest sentence without a fix. No epoch shows one before the first fix.
     invalid_time_of_day_ms: Option<i64>,
     /// A DTM prevails over a PGRMM, because it describes the sentences and not the display.
@@ -182,8 +181,13 @@ impl NmeaDecoder {
         self.invalid_time_of_day_ms == Some(time_ms.rem_euclid(DAY_MS))
     }
 
-    pub(crate) fn take_invalid_observation(&mut self) -> Option<Observation> {
-        self.invalid_observation.take()
+    pub(crate) fn take_degraded_observation(&mut self) -> Option<Observation> {
+        self.degraded_observation.take()
+    }
+
+    /// Returns whether the latest GSA was of a 2D fix.
+    pub(crate) fn has_2d_gsa(&self) -> bool {
+        self.is_fix_3d == Some(false)
     }
 
     /// Returns whether the receiver gives its height without a geoid separation.
@@ -227,8 +231,10 @@ impl NmeaDecoder {
             self.has_separations[usize::from(sentence.get_field(0).ends_with("GNS"))] =
                 Some(observation.altitude_hae_m.is_some());
         }
+        if observation.is_invalid || sentence.has_too_few_satellites() {
+            self.degraded_observation = Some(observation);
+        }
         if observation.is_invalid {
-            self.invalid_observation = Some(observation);
             self.invalid_time_of_day_ms = Some(observation.time_of_day_ms);
             // The next fix may be 2D, and its GSA may follow it.
             self.is_fix_3d = self.is_fix_3d.and(Some(false));

@@ -1,5 +1,6 @@
 //! Conversion between north-east velocity and course with speed.
 
+pub(crate) const MPS_PER_KNOT: f64 = 1852.0 / 3600.0;
 /// Receivers omit the course at rest. Below this speed, zero is within the promised accuracy.
 const RESTING_SPEED_MPS: f64 = 1.0;
 

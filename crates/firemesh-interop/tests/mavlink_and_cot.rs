@@ -198,6 +198,7 @@ fn cot_event_looks_current_only_for_a_fresh_trusted_fix() {
         trust: Trust::Trusted,
         suspicion: None,
         is_from_before_restart: false,
+        age_offset_ms: 0,
     };
     let [mut no_fix, mut untrusted, mut revoked, mut suspect] = [fresh; 4];
     no_fix.report.has_fix = false;
@@ -253,6 +254,7 @@ fn cot_event_of_unknown_age_keeps_its_fix_time_and_any_untrusted_type_its_doubt(
         trust: Trust::Untrusted,
         suspicion: None,
         is_from_before_restart: true,
+        age_offset_ms: 0,
     };
     let style = CotStyle {
         drone_type: "a-n-A-C".into(),

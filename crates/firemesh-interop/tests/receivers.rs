@@ -1482,3 +1482,53 @@ fn positions_await_the_first_datum_of_a_receiver() {
         "a NAD27 position counted as WGS 84"
     );
 }
+
+/// Returns whether the last fix has a height. The lines are in the order of gpsd 3.22 behind another:
+/// the second also parses the first one's sentences, and reports them under the first one's address.
+fn decode_chained_gpsd(device: Option<&str>, bodies: &[[&str; 2]]) -> Option<bool> {
+    let mut decoder = GpsdDecoder::new(device.map(Into::into));
+    let mut epochs = Vec::new();
+    for elapsed_ms in (0..8000).step_by(1000) {
+        for (index, receiver_bodies) in bodies.iter().enumerate() {
+            let move_north = |text: &str| match index {
+                0 => text.to_owned(),
+                _ => (text.replace("4404.1305", "4404.1380")).replace("44.068842", "44.068967"),
+            };
+            for body in if elapsed_ms < 4000 {
+                &[GGA, RMC]
+            } else {
+                receiver_bodies
+            } {
+                let body = move_north(&retime_sentence(body, elapsed_ms));
+                decoder.decode_line(&append_checksum(body.as_bytes()));
+            }
+            for name in ["gpsd://hub".to_owned(), format!("gpsd://hub#/dev/{index}")] {
+                let report = (format_tpv(elapsed_ms).replace("/dev/a", &name))
+                    .replace("44.0688,", "44.068842,")
+                    .replace("-121.3142", r#"-121.314192,"speed":0"#);
+                epochs.extend(decoder.decode_line(move_north(&report).as_bytes()));
+            }
+        }
+    }
+    let last_epoch = epochs.last().expect("no receiver is read").epoch;
+    last_epoch.fix.map(|fix| fix.altitude_hae_m.is_some())
+}
+
+#[test]
+fn sentences_count_for_a_receiver_behind_another_gpsd() {
+    let (held, lost) = (GGA.replace(",11,", ",03,"), RMC.replace(",A,", ",V,"));
+    let gsa_2d = "GPGSA,A,2,01,02,03,,,,,,,,,,5.0,1.0,1.7";
+    let device = Some("gpsd://hub#/dev/0");
+    for (bodies, expected, expected_of_other) in [
+        ([GGA, RMC], Some(true), Some(true)),
+        ([&held, RMC], Some(false), Some(true)),
+        ([GGA, &lost], None, Some(true)),
+        ([GGA, gsa_2d], Some(false), Some(false)),
+    ] {
+        assert_eq!(decode_chained_gpsd(device, &[bodies]), expected);
+        assert_eq!(decode_chained_gpsd(None, &[bodies]), expected);
+        assert_eq!(decode_chained_gpsd(device, &[bodies, [GGA, RMC]]), expected);
+        let actual = decode_chained_gpsd(device, &[[GGA, RMC], bodies]);
+        assert_eq!(actual, expected_of_other, "{bodies:?}");
+    }
+}

@@ -14,18 +14,18 @@ pub const SIGNATURE_BYTES: usize = 64;
 /// A frame names a slot by this many low bits.
 pub const SLOT_BITS: u32 = 6;
 
-/// The first three bits of a frame. They are also its version: version 1 has 1 there.
+/// The first three bits of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromRepr)]
 #[repr(u8)]
 pub enum FrameKind {
     Acknowledgement = 0,
-    Uplink = 2,
-    Poll,
-    Broadcast,
+    /// A message of reconciliation.
+    Sync,
+    Uplink,
+    Broadcast = 4,
     Request,
-    Record,
-    /// Also a time challenge, and its answer.
-    KeyRequest,
+    /// A time challenge, or its answer.
+    KeyRequest = 7,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +35,7 @@ pub struct Header {
     pub sender: UnitId,
 }
 
-/// What follows the header of a poll or a broadcast, at fixed offsets for cheap admission.
+/// What follows the header of a broadcast, at fixed offsets for cheap admission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
     /// The low bits of the sender's time in milliseconds.

@@ -285,9 +285,7 @@ impl HopSchedule {
         if let Some(step_ms) = change.step_ms {
             self.lead_ms = self.lead_ms.saturating_add(step_ms).max(0);
         }
-        if change.is_new_time {
-            self.start_key_check(change.now_ms);
-        }
+        self.start_key_check(change.now_ms);
         if change.has_stepped_back {
             self.undo_early_changes(change.now_ms);
         }

@@ -2,6 +2,7 @@
 
 pub mod acknowledgement;
 pub mod backlog;
+pub mod batching;
 pub mod budget;
 pub mod contact;
 pub mod drops;
@@ -12,8 +13,10 @@ mod pair_keys;
 pub mod parameters;
 pub mod precedence;
 pub mod radio;
+pub mod receipts;
 pub mod token_chain;
 pub mod transit;
+pub mod window_minimum;
 pub mod work_stamp;
 
 pub use link::{Link, Output};

@@ -13,17 +13,14 @@ pub(crate) const MAX_YIELD_MS: Ms = 1500;
 /// After a longer wait it learns a frame's outcome before it queues the next, so that a repeat is first.
 pub(crate) const CONTENDED_WAIT_MS: Ms = 15;
 /// The longest estimated queue that a node builds in an IP radio.
-pub(crate) const MAX_IP_BACKLOG_MS: Ms = 400;
+pub const MAX_IP_BACKLOG_MS: Ms = 400;
 /// The part of a frame's delay that is not a wait for the air.
 pub const IDLE_DELAY_MS: Ms = 40;
-/// The time for which a frame occupies that queue, in access delays.
-pub(crate) const SERVICE_DELAY_COUNT: Ms = 2;
-/// The same while only stale frames arrive. The fleet then offers under half of the channel.
-pub(crate) const SATURATED_SERVICE_MS: Ms = 1500;
-/// How long a node names a data frame that it has heard.
-pub(crate) const RECEIPT_MS: Ms = 150;
-/// A sender without a sensor waits that long for a receipt, and this many channel delays.
-pub(crate) const RECEIPT_DELAY_COUNT: Ms = 4;
+/// The contention while only stale frames arrive. The fleet then offers under half of the channel.
+pub(crate) const SATURATED_CONTENTION: f64 = 1500.0;
+/// Each frame that was wrongly taken for lost raises the allowance for reordering by up to this, to the limit.
+pub(crate) const REORDER_STEP_MS: Ms = 8;
+pub(crate) const MAX_REORDER_MS: Ms = 60;
 /// A node that has had no authentic frame for this long suspects its keys. After a start it waits
 /// longer, because it has just asked for them.
 pub const ISOLATION_MS: Ms = 3000;

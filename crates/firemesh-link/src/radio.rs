@@ -10,20 +10,18 @@ use firemesh_types::{RadioProfile, UnitId};
 
 use crate::acknowledgement::Code;
 use crate::backlog::Backlog;
+use crate::batching::BatchDetector;
 use crate::parameters::*;
+use crate::receipts::{Receipt, ReceiptLog};
 
 const DWELL_RING_LENGTH: usize = 32;
 /// A frame that starts in a dwell can end this long after it.
 const DWELL_MARGIN_MS: Ms = 3;
 const MAX_CODE_COUNT: usize = 16;
 const MAX_MISS_COUNT: u8 = 2;
-pub const MAX_RECEIPT_COUNT: usize = 15;
-
-/// Names a frame in few bits. A collision hides one loss from its sender, so a sender's last 64 frames
-/// share no receipt with each other, nor with those of a unit whose id differs by less than 1024.
-pub fn compute_receipt(sender: UnitId, sequence: u16) -> u16 {
-    (sender.0 << 6) | (sequence % 64)
-}
+const WAIT_SAMPLE_COUNT: usize = 3;
+const WAIT_LIFETIME_MS: Ms = 2500;
+const SENT_FRAME_COUNT: usize = 32;
 const RATE_WINDOW_MS: Ms = 200;
 
 /// Who waits for the outcome of a frame.
@@ -44,8 +42,16 @@ struct Departure {
     timeout_ms: Ms,
     awaits_receipt: bool,
     has_receipt: bool,
-    /// The neighbours' frames that should have had its receipt.
+    /// The receipts that lack it, and the greatest time by which one's latest frame followed it.
     miss_count: u8,
+    overtaken_ms: Ms,
+}
+
+struct SentFrame {
+    sequence: u16,
+    /// When the radio took it.
+    sent_ms: Ms,
+    airtime_ms: f64,
 }
 
 pub struct Radio {
@@ -58,11 +64,21 @@ pub struct Radio {
     pub departed_ms: Ms,
     /// When any frame last arrived.
     arrived_ms: Option<Ms>,
-    /// How long the last uplink was first in the queue, and since when the present frame is.
-    pub uplink_wait_ms: Ms,
+    /// How long the last frames were first in the queue, newest first, and since when the present one is.
+    waits_ms: VecDeque<(Ms, Ms)>,
     queued_ms: Ms,
-    /// The data frames heard lately, oldest first.
-    receipts: VecDeque<(u16, Ms)>,
+    pub receipts: ReceiptLog,
+    /// When a receipt for this node last arrived.
+    pub receipt_ms: Ms,
+    /// The last frames with a sequence number, newest first.
+    sent: VecDeque<SentFrame>,
+    /// A frame can overtake one that was handed over this much earlier.
+    reorder_ms: Ms,
+    /// The data frames whose outcome was a loss, newest first, each with the time by which a later one overtook it.
+    lost: VecDeque<(u16, Ms)>,
+    pub batches: BatchDetector,
+    /// How long the frames that arrive now have waited for this node's processor.
+    pub receive_lag_ms: Ms,
     /// The codes of the last data frames that asked for an acknowledgement, with their sequence numbers.
     codes: VecDeque<(Code, u16)>,
     /// `None` on a radio that tells no dwells.
@@ -90,9 +106,15 @@ impl Radio {
             departed: Vec::new(),
             departed_ms: NEVER,
             arrived_ms: None,
-            uplink_wait_ms: 0,
+            waits_ms: VecDeque::new(),
             queued_ms: NEVER,
-            receipts: VecDeque::new(),
+            receipts: ReceiptLog::default(),
+            receipt_ms: NEVER,
+            sent: VecDeque::new(),
+            reorder_ms: 0,
+            lost: VecDeque::new(),
+            batches: BatchDetector::default(),
+            receive_lag_ms: 0,
             codes: VecDeque::new(),
             dwell: None,
             clear_dwells: [u64::MAX; DWELL_RING_LENGTH],
@@ -140,6 +162,17 @@ impl Radio {
         self.is_overrun(now_ms - window_ms)
     }
 
+    /// Returns the least time that any of the node's last `frame_count` frames has waited, on a radio that reports departures.
+    pub fn get_least_wait_ms(&self, now_ms: Ms, frame_count: usize) -> Ms {
+        let recent = (self.waits_ms.iter())
+            .filter(|(_, departed_ms)| now_ms - departed_ms < WAIT_LIFETIME_MS);
+        recent
+            .take(frame_count)
+            .map(|(wait_ms, _)| *wait_ms)
+            .min()
+            .unwrap_or(0)
+    }
+
     pub fn get_queue_length(&self) -> usize {
         self.queue.len()
     }
@@ -164,24 +197,18 @@ impl Radio {
         self.dwell = Some(dwell);
     }
 
-    /// An IP radio reports a frame when it takes it. `delay_ms` is the usual wait for the air.
-    /// A frame that the dwells leave in doubt waits `receipt_wait_ms` for a receipt.
-    pub fn count_departures(
-        &mut self,
-        now_ms: Ms,
-        delay_ms: Ms,
-        receipt_wait_ms: Ms,
-        count: usize,
-    ) {
+    /// An IP radio reports a frame when it takes it. A frame that no dwell proves clear waits
+    /// `receipt_wait_ms` for a receipt.
+    pub fn count_departures(&mut self, now_ms: Ms, receipt_wait_ms: Ms, count: usize) {
         let has_sensor = self.has_sensor();
-        // An uplink is short, so that it waits only if many radios contend.
-        if has_sensor && self.queue.front() == Some(&Ticket::Uplink) {
-            self.uplink_wait_ms = now_ms - self.queued_ms;
+        if self.profile.has_send_reports && count > 0 {
+            self.waits_ms.truncate(WAIT_SAMPLE_COUNT - 1);
+            self.waits_ms.push_front((now_ms - self.queued_ms, now_ms));
         }
         (self.departed_ms, self.queued_ms) = (now_ms, now_ms);
-        let (departed_ms, wait_ms) = match has_sensor {
-            true => (now_ms, Ms::from(self.profile.dwell_ms) + DWELL_MARGIN_MS),
-            false => (now_ms, RECEIPT_MS + RECEIPT_DELAY_COUNT * delay_ms),
+        let dwell_wait_ms = match has_sensor {
+            true => Ms::from(self.profile.dwell_ms) + DWELL_MARGIN_MS,
+            false => 0,
         };
         let tickets = self.queue.drain(..count.min(self.queue.len()));
         let awaited = tickets.filter(|ticket| {
@@ -193,17 +220,18 @@ impl Radio {
         self.departed.extend(awaited.map(|ticket| Departure {
             ticket,
             dwell: self.dwell.unwrap_or(0),
-            departed_ms,
+            departed_ms: now_ms,
             awaits_receipt: ticket != Ticket::Uplink && (!has_sensor || receipt_wait_ms > 0),
-            timeout_ms: departed_ms
-                + wait_ms
-                + if has_sensor && ticket != Ticket::Uplink {
+            timeout_ms: now_ms
+                + dwell_wait_ms
+                + if ticket != Ticket::Uplink {
                     receipt_wait_ms
                 } else {
                     0
                 },
             has_receipt: false,
             miss_count: 0,
+            overtaken_ms: 0,
         }));
     }
 
@@ -220,54 +248,103 @@ impl Radio {
         }
     }
 
-    /// Takes an authentic broadcast that has data.
-    pub fn add_receipt(&mut self, now_ms: Ms, sender: UnitId, sequence: u16) {
-        self.receipts
-            .push_back((compute_receipt(sender, sequence), now_ms));
-        self.receipts
-            .drain(..self.receipts.len().saturating_sub(MAX_RECEIPT_COUNT));
+    /// Call it for each frame with a sequence number, data or not.
+    pub fn add_sent_frame(&mut self, now_ms: Ms, sequence: u16, airtime_ms: f64) {
+        self.sent.truncate(SENT_FRAME_COUNT - 1);
+        self.sent.push_front(SentFrame {
+            sequence,
+            sent_ms: now_ms,
+            airtime_ms,
+        });
     }
 
-    pub fn list_receipts(&self, now_ms: Ms, delay_ms: Ms) -> Vec<u16> {
-        let recent = self
-            .receipts
+    /// Returns when the last frame with a sequence number was handed over.
+    pub fn get_sent_ms(&self) -> Ms {
+        self.sent.front().map_or(NEVER, |frame| frame.sent_ms)
+    }
+
+    /// Returns whether a data frame has left, and only a receipt can tell its outcome.
+    pub fn is_awaiting_receipt(&self) -> bool {
+        (self.departed.iter()).any(|departure| departure.awaits_receipt)
+    }
+
+    /// Takes a receipt for this node's frames. One from a conclusive sender proves a loss by itself.
+    /// A frame that left by `covered_ms` would be in it. Returns the frames that it confirms after their outcome was a loss.
+    pub fn observe_receipt(
+        &mut self,
+        now_ms: Ms,
+        receipt: Receipt,
+        covered_ms: Ms,
+        is_conclusive: bool,
+    ) -> Vec<u16> {
+        let latest = (self.sent.front()).map(|frame| receipt.expand_sequence(frame.sequence));
+        let Some(index) = self
+            .sent
             .iter()
-            .filter(|(_, heard_ms)| now_ms - heard_ms < RECEIPT_MS + 2 * delay_ms);
-        recent.map(|(receipt, _)| *receipt).collect()
-    }
-
-    /// Takes the receipts of a neighbour's frame, which lists what was handed to a radio by `covered_ms`.
-    pub fn observe_receipts(&mut self, own_unit: UnitId, covered_ms: Ms, receipts: &[u16]) {
-        // The radio sends in order, so a receipt tells that the earlier frames have left too.
-        let mut has_left = false;
-        for departure in self.departed.iter_mut().rev() {
-            if let Ticket::Data(sequence) = departure.ticket {
-                departure.has_receipt |= receipts.contains(&compute_receipt(own_unit, sequence));
-                has_left |= departure.has_receipt;
-                let miss_count = if has_left {
-                    MAX_MISS_COUNT
-                } else {
-                    u8::from(covered_ms >= departure.departed_ms)
-                };
-                departure.miss_count = departure.miss_count.saturating_add(miss_count);
+            .position(|frame| Some(frame.sequence) == latest)
+        else {
+            return Vec::new();
+        };
+        let latest_ms = self.sent[index].sent_ms;
+        // The next frame is likely lost. The others are more likely still in the radio.
+        let later = self.sent.range(..index.saturating_sub(1));
+        if is_conclusive
+            && later.clone().any(|frame| frame.sent_ms < covered_ms)
+            && !self.profile.has_send_reports
+        {
+            self.backlog.observe_queue(
+                now_ms,
+                covered_ms,
+                later.map(|frame| frame.airtime_ms).sum(),
+            );
+        }
+        self.receipt_ms = now_ms;
+        for departure in &mut self.departed {
+            let Ticket::Data(sequence) = departure.ticket else {
+                continue;
+            };
+            let overtaken_ms = latest_ms - departure.departed_ms;
+            match receipt.has_frame(sequence) {
+                Some(true) => departure.has_receipt = true,
+                Some(false) if overtaken_ms >= self.reorder_ms => {
+                    departure.miss_count += if is_conclusive { MAX_MISS_COUNT } else { 1 };
+                    departure.miss_count = departure.miss_count.min(MAX_MISS_COUNT);
+                    departure.overtaken_ms = overtaken_ms;
+                }
+                _ => {}
             }
         }
+        let has_arrived = |(sequence, _): &(u16, Ms)| receipt.has_frame(*sequence) == Some(true);
+        let (arrived, lost): (Vec<_>, Vec<_>) = self.lost.drain(..).partition(has_arrived);
+        self.lost = lost.into();
+        for (_, overtaken_ms) in arrived.iter().filter(|_| is_conclusive) {
+            self.reorder_ms = (self.reorder_ms)
+                .max((overtaken_ms + 1).min(self.reorder_ms + REORDER_STEP_MS))
+                .min(MAX_REORDER_MS);
+        }
+        arrived.into_iter().map(|(sequence, _)| sequence).collect()
     }
 
-    /// Returns when the newest own frame that `receipts` name was handed to the radio.
-    pub fn find_departure_ms(&self, own_unit: UnitId, receipts: &[u16]) -> Option<Ms> {
-        let is_named = |departure: &&Departure| matches!(departure.ticket, Ticket::Data(sequence) if receipts.contains(&compute_receipt(own_unit, sequence)));
-        Some(self.departed.iter().rfind(is_named)?.departed_ms)
+    /// Call it once in each round, so that a rare error leaves no lasting delay.
+    pub fn decay_reordering(&mut self) {
+        self.reorder_ms -= Ms::from(self.reorder_ms > 0);
     }
 
     pub fn count_arrival(&mut self, now_ms: Ms, length: usize, is_witness: bool) {
+        // The frames that waited for the processor are read together, and are no batch and no flood.
+        let received_ms = now_ms - self.receive_lag_ms;
+        if !self.profile.has_send_reports {
+            self.batches.observe_arrival(received_ms);
+        }
         self.arrived_ms = Some(now_ms);
-        if now_ms - self.window_started_ms >= RATE_WINDOW_MS {
-            (self.window_started_ms, self.window_byte_count) = (now_ms, 0);
+        if received_ms - self.window_started_ms >= RATE_WINDOW_MS {
+            (self.window_started_ms, self.window_byte_count) = (received_ms, 0);
         }
         self.window_byte_count += length + usize::from(self.profile.frame_overhead_bytes);
         if self.window_byte_count as i64 * 8000
-            > i64::from(self.profile.bitrate_bps) * RATE_WINDOW_MS + 8000 * 2400
+            > i64::from(self.profile.bitrate_bps)
+                * (RATE_WINDOW_MS + self.batches.get_interval_ms())
+                + 8000 * 2400
         {
             self.overrun_ms = now_ms;
         }
@@ -281,6 +358,10 @@ impl Radio {
     /// Takes frames that arrive, but cannot be read.
     pub fn observe_unreadable_arrival(&mut self, now_ms: Ms) {
         self.arrived_ms = Some(now_ms);
+    }
+
+    pub fn has_received(&self) -> bool {
+        self.arrived_ms.is_some()
     }
 
     /// Returns for how long no frame has arrived, or 0 before the first.
@@ -302,7 +383,13 @@ impl Radio {
                 || now_ms >= departure.timeout_ms
         })?;
         let is_clear = is_clear(&self.departed[index]);
-        Some((self.departed.remove(index).ticket, is_clear))
+        let departure = self.departed.remove(index);
+        if let (Ticket::Data(sequence), false) = (departure.ticket, is_clear) {
+            self.lost.push_front((sequence, departure.overtaken_ms));
+        }
+        (self.lost)
+            .retain(|(sequence, _)| self.sent.iter().any(|frame| frame.sequence == *sequence));
+        Some((departure.ticket, is_clear))
     }
 
     pub fn get_next_outcome_ms(&self) -> Option<Ms> {

@@ -43,6 +43,13 @@ pub struct TokenAnchor {
 }
 
 impl TokenAnchor {
+    /// Returns whether `token` lies `step_count` steps back. Anyone who has seen the anchor can compute it.
+    pub fn follows(&self, step_count: u16, token: &Token) -> bool {
+        let hash = |token, index| compute_predecessor(self.relay, self.session, index, &token);
+        (self.index.checked_sub(step_count))
+            .is_some_and(|index| (index + 1..=self.index).rev().fold(self.token, hash) == *token)
+    }
+
     /// Moves to `token` if it lies `step_count` steps ahead. Costs that many hashes.
     pub fn advance(&mut self, step_count: u16, token: &Token) -> bool {
         let Some(index) = self
@@ -103,5 +110,6 @@ mod tests {
         );
         assert!(anchor.advance(5, &tokens[7]));
         assert_eq!(anchor.index, 7);
+        assert!(anchor.follows(2, &tokens[5]) && !anchor.follows(2, &tokens[6]));
     }
 }

@@ -21,7 +21,8 @@ use crate::incident::Signed;
 use crate::record::RecordData;
 use crate::{
     Certificate, DecodeError, HopKeyChunk, Identity, Incident, MAX_CALLSIGN_BYTES,
-    MAX_PERIMETER_BYTES, Record, Roster, ScheduledHopKey, aggsig, fold_callsign,
+    MAX_NET_NAME_BYTES, MAX_PERIMETER_BYTES, Record, Roster, ScheduledHopKey, UnitDescription,
+    aggsig, fold_callsign,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,6 +32,13 @@ pub enum AuthorityError {
          surrounding space"
     )]
     InvalidCallsign(String),
+    #[error(
+        "division {0:?} must have 1 to {MAX_CALLSIGN_BYTES} bytes, no control character and no \
+         surrounding space"
+    )]
+    InvalidDivision(String),
+    #[error("mesh net {0:?} must have 1 to {MAX_NET_NAME_BYTES} bytes and no control character")]
+    InvalidNet(String),
     #[error("callsign {callsign:?} for unit {unit} is already used by unit {existing_unit}")]
     RepeatedCallsign {
         callsign: String,
@@ -123,24 +131,34 @@ impl Authority {
         seed: &[u8; 32],
     ) -> Result<Identity, AuthorityError> {
         let keys = ProvenKeys::generate(&self.incident, self.compute_new_key(0)?, seed)?;
-        self.enroll_with_keys(callsign, kind, keys)
+        self.enroll_with_keys(UnitDescription::new(callsign, kind), keys)
     }
 
-    /// Like `enroll` for each callsign, kind and seed, with the keys generated on every core.
-    /// After an error, the units that precede the refused one remain enrolled.
+    /// As `enroll_units`, for units without a role or a division.
     pub fn enroll_all(
         &mut self,
         units: &[(String, UnitKind, [u8; 32])],
     ) -> Result<Vec<Identity>, AuthorityError> {
+        let units = (units.iter())
+            .map(|(callsign, kind, seed)| (UnitDescription::new(callsign, *kind), *seed));
+        self.enroll_units(units.collect())
+    }
+
+    /// Like `enroll` for each description and seed, with the keys generated on every core.
+    /// After an error, the units that precede the refused one remain enrolled.
+    pub fn enroll_units(
+        &mut self,
+        units: Vec<(UnitDescription, [u8; 32])>,
+    ) -> Result<Vec<Identity>, AuthorityError> {
         let all_keys: Vec<_> = units
             .par_iter()
             .enumerate()
-            .map(|(index, (_, _, seed))| {
+            .map(|(index, (_, seed))| {
                 ProvenKeys::generate(&self.incident, self.compute_new_key(index)?, seed)
             })
             .collect();
         std::iter::zip(units, all_keys)
-            .map(|((callsign, kind, _), keys)| self.enroll_with_keys(callsign, *kind, keys?))
+            .map(|((description, _), keys)| self.enroll_with_keys(description, keys?))
             .collect()
     }
 
@@ -152,7 +170,7 @@ impl Authority {
         first_slot: Slot,
         seed: &[u8; 32],
     ) -> Result<Identity, AuthorityError> {
-        self.issue_next_identity(unit, encode_validity(first_slot, 0), seed)
+        self.issue_next_identity(unit, encode_validity(first_slot, 0), |_| {}, seed)
     }
 
     /// As `rotate` for each unit and seed. Unless all of them were revoked, it also returns a new hop
@@ -164,11 +182,23 @@ impl Authority {
         activation_ms: UnixMs,
         seed: &[u8; 32],
     ) -> Result<(Vec<Identity>, Vec<Record>), AuthorityError> {
+        self.rotate_with_change(units, |_| {}, first_slot, activation_ms, seed)
+    }
+
+    /// As `rotate_with_hop_key`, and `change` sets each unit's new kind, role, division and net.
+    pub fn rotate_with_change(
+        &mut self,
+        units: &[(UnitId, [u8; 32])],
+        change: impl Fn(&mut UnitDescription),
+        first_slot: Slot,
+        activation_ms: UnixMs,
+        seed: &[u8; 32],
+    ) -> Result<(Vec<Identity>, Vec<Record>), AuthorityError> {
         let (mut identities, mut needs_hop_key) = (Vec::new(), false);
         let validity = encode_validity(first_slot, self.hop_key.epoch);
         for (unit, unit_seed) in units {
             needs_hop_key |= !self.is_revoked(self.get_certificate(*unit)?.key);
-            identities.push(self.issue_next_identity(*unit, validity, unit_seed)?);
+            identities.push(self.issue_next_identity(*unit, validity, &change, unit_seed)?);
         }
         if !needs_hop_key {
             return Ok((identities, Vec::new()));
@@ -214,64 +244,62 @@ impl Authority {
             .retain(|record| !matches!(record, Record::HopKey(chunk) if chunk.epoch < first_epoch));
     }
 
-    /// Returns the chunks of the hop keys that were issued with the revocations of the keys that
-    /// `identities` replace, unless a later one supersedes them. A later hop key may exclude units
-    /// whose records were never submitted.
+    /// Returns the chunks of the first hop keys that lock out the revoked keys which `identities` replace.
+    /// A key that a later one supersedes never takes effect, so it does not count.
     pub fn list_hop_key_records(&self, identities: &[Identity]) -> Vec<Record> {
         let is_superseded = |chunk: &HopKeyChunk| {
             (self.previous_hop_keys.iter().chain([&self.hop_key]))
                 .any(|key| key.epoch > chunk.epoch && key.activation_ms <= chunk.activation_ms)
         };
-        let epochs: BTreeSet<u32> = (identities.iter())
-            .filter_map(|identity| {
-                let key = identity.certificate.key;
-                let epoch = key.epoch.checked_sub(1)?;
-                self.find_revocation_epoch(KeyId { epoch, ..key })
-            })
-            .collect();
+        let find_epoch = |identity: &Identity| {
+            let key = identity.certificate.key;
+            let key = KeyId {
+                epoch: key.epoch.checked_sub(1)?,
+                ..key
+            };
+            let later_records = (self.records.iter()).skip_while(|record| {
+                record
+                    .as_revocation()
+                    .is_none_or(|revocation| revocation.key != key)
+            });
+            let mut chunks = later_records.filter_map(Record::as_hop_key_chunk);
+            Some(chunks.find(|chunk| !is_superseded(chunk))?.epoch)
+        };
+        let epochs = BTreeSet::from_iter(identities.iter().filter_map(find_epoch));
         (self.records.iter())
-            .filter(|record| {
-                matches!(record, Record::HopKey(chunk)
-                    if epochs.contains(&chunk.epoch) && !is_superseded(chunk))
-            })
+            .filter(
+                |record| matches!(record, Record::HopKey(chunk) if epochs.contains(&chunk.epoch)),
+            )
             .cloned()
             .collect()
     }
 
-    /// Adds the earlier records that explain whom the hop key in `file` reaches, so that a node
-    /// which has missed a file can tell it from [an outdated one](crate::OutdatedHopKey): each
-    /// revocation, and the certificate that has readmitted its unit.
+    /// Adds what the hop key in `file` depends on: each earlier revocation and rotation. The file then
+    /// has the same effect whichever earlier ones were skipped, and a node can tell it from
+    /// [an outdated one](crate::OutdatedHopKey). The hop key epoch numbers the changes, and a
+    /// certificate states the one at its issue.
     pub fn complete_record_file(&self, file: Vec<Record>) -> Vec<Record> {
         let chunks = file.iter().filter_map(Record::as_hop_key_chunk);
         let Some(last_chunk) = chunks.clone().max_by_key(|chunk| chunk.epoch) else {
             return file;
         };
         let entry_kinds = list_entry_kinds(chunks);
-        let earlier_records = (self.records.iter())
-            .take_while(|record| record.as_hop_key_chunk() != Some(last_chunk));
-        let mut added = Vec::new();
-        for revocation in earlier_records.filter_map(Record::as_revocation) {
-            let index = revocation.key.unit.to_index();
-            let certificates = self.certificates.get(index).into_iter().flatten();
-            let mut later = certificates.filter(|certificate| certificate.key > revocation.key);
-            let readmission = later.next().filter(|_| entry_kinds[index].is_some());
-            added.push(Record::Revocation(revocation.clone()));
-            added.extend(readmission.cloned().map(Record::Certificate));
-        }
+        let revocations = (self.records.iter())
+            .take_while(|record| record.as_hop_key_chunk() != Some(last_chunk))
+            .filter(|record| record.as_revocation().is_some());
+        // A certificate of an earlier release states epoch 0. One that readmits a unit without an entry is later.
+        let rotations = (self.certificates.iter().flatten()).filter(|certificate| {
+            certificate.key.epoch > 0
+                && certificate.hop_key_epoch < last_chunk.epoch
+                && entry_kinds[certificate.key.unit.to_index()].is_some()
+        });
+        let mut added = Vec::from_iter(
+            revocations
+                .cloned()
+                .chain(rotations.cloned().map(Record::Certificate)),
+        );
         added.retain(|record| !file.contains(record));
         [added, file].concat()
-    }
-
-    /// Returns the epoch of the hop key that was issued with the revocation of `key`. Only the order
-    /// of the records shows it, so it is unknown once the preceding hop key has been removed.
-    fn find_revocation_epoch(&self, key: KeyId) -> Option<u32> {
-        let index = self.records.iter().position(
-            |record| matches!(record, Record::Revocation(revocation) if revocation.key == key),
-        )?;
-        let get_epoch = |record: &Record| Some(record.as_hop_key_chunk()?.epoch);
-        let (earlier, later) = self.records.split_at(index);
-        let epoch = earlier.iter().rev().find_map(get_epoch).unwrap_or(0) + 1;
-        (later.iter().find_map(get_epoch) == Some(epoch)).then_some(epoch)
     }
 
     /// Issues the next perimeter version, starting at 1.
@@ -362,10 +390,10 @@ impl Authority {
 
     fn enroll_with_keys(
         &mut self,
-        callsign: &str,
-        kind: UnitKind,
+        description: UnitDescription,
         keys: ProvenKeys,
     ) -> Result<Identity, AuthorityError> {
+        let callsign = &description.callsign;
         check_callsign(callsign)?;
         if let Some(existing_unit) = self.find_unit(callsign) {
             return Err(AuthorityError::RepeatedCallsign {
@@ -374,29 +402,33 @@ impl Authority {
                 existing_unit,
             });
         }
-        self.issue_identity(keys, encode_validity(0, self.hop_key.epoch), callsign, kind)
+        self.issue_identity(keys, encode_validity(0, self.hop_key.epoch), description)
     }
 
     fn issue_next_identity(
         &mut self,
         unit: UnitId,
         validity: Slot,
+        change: impl Fn(&mut UnitDescription),
         seed: &[u8; 32],
     ) -> Result<Identity, AuthorityError> {
         let current = self.get_certificate(unit)?.clone();
         let epoch = current.key.epoch.checked_add(1);
         let epoch = epoch.ok_or(AuthorityError::TooManyRotations(unit))?;
         let keys = ProvenKeys::generate(&self.incident, KeyId { unit, epoch }, seed)?;
-        self.issue_identity(keys, validity, &current.callsign, current.kind)
+        let mut description = current.get_description();
+        change(&mut description);
+        description.callsign = current.callsign.clone();
+        self.issue_identity(keys, validity, description)
     }
 
     fn issue_identity(
         &mut self,
         keys: ProvenKeys,
         validity: Slot,
-        callsign: &str,
-        kind: UnitKind,
+        description: UnitDescription,
     ) -> Result<Identity, AuthorityError> {
+        check_assignment(&description)?;
         for component in keys.aggregate_key.get_components() {
             if let Some(&existing_unit) = self.units_by_key_component.get(component) {
                 return Err(AuthorityError::RepeatedKey {
@@ -408,8 +440,7 @@ impl Authority {
         let data = CertificateData {
             key: keys.key,
             first_slot: validity,
-            kind,
-            callsign: callsign.to_owned(),
+            description,
             public_keys: keys.public_keys,
         };
         let signed = self.sign(Domain::Certificate, data);
@@ -529,13 +560,27 @@ fn derive_first_hop_key(authority_seed: &[u8; 32]) -> ScheduledHopKey {
 }
 
 pub fn check_callsign(callsign: &str) -> Result<(), AuthorityError> {
-    if !(1..=MAX_CALLSIGN_BYTES).contains(&callsign.len())
-        || callsign.trim() != callsign
-        || callsign.contains(char::is_control)
-    {
-        return Err(AuthorityError::InvalidCallsign(callsign.to_owned()));
+    (is_valid_name(callsign).then_some(()))
+        .ok_or_else(|| AuthorityError::InvalidCallsign(callsign.to_owned()))
+}
+
+/// Checks the division and the net.
+pub fn check_assignment(description: &UnitDescription) -> Result<(), AuthorityError> {
+    match (&description.division, &description.net) {
+        (Some(division), _) if !is_valid_name(division) => {
+            Err(AuthorityError::InvalidDivision(division.clone()))
+        }
+        (_, Some(net)) if !is_valid_name(net) || net.len() > MAX_NET_NAME_BYTES => {
+            Err(AuthorityError::InvalidNet(net.clone()))
+        }
+        _ => Ok(()),
     }
-    Ok(())
+}
+
+fn is_valid_name(name: &str) -> bool {
+    (1..=MAX_CALLSIGN_BYTES).contains(&name.len())
+        && name.trim() == name
+        && !name.contains(char::is_control)
 }
 
 /// New keys whose proof of possession is valid. A key without one could forge for any other.

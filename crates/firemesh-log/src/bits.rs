@@ -101,6 +101,7 @@ impl BitWriter {
     }
 }
 
+#[derive(Clone)]
 pub struct BitReader<'a> {
     bytes: &'a [u8],
     /// The bits consumed. It never exceeds the bits of `bytes`.

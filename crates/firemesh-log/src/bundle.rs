@@ -27,6 +27,12 @@ impl Run {
         self.preamble.as_ref()?.checkpoint
     }
 
+    /// Returns [`Preamble::max_used_slot`] if that is after the run, and otherwise 0.
+    pub fn get_max_used_slot(&self) -> Slot {
+        let slot = (self.preamble.as_ref()).and_then(|preamble| preamble.max_used_slot);
+        slot.filter(|slot| *slot > self.head().slot()).unwrap_or(0)
+    }
+
     /// # Panics
     /// If `updates` is empty, which it never is inside a [`Bundle`].
     pub fn head(&self) -> &HashedUpdate {

@@ -4,16 +4,17 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use ed25519_dalek::VerifyingKey;
-use firemesh_types::{KeyId, MAX_UNIT_COUNT, Slot, UnitKind, UnitProfile};
+use firemesh_types::{KeyId, MAX_UNIT_COUNT, Slot, UnitKind, UnitProfile, UnitRole};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::format::{Domain, serialize};
 use crate::incident::Signed;
-use crate::{DecodeError, Incident, aggsig};
+use crate::{DecodeError, Incident, UnitDescription, aggsig};
 
-/// Keeps an encoded certificate under 700 bytes.
+/// Also the limit of a division. It keeps an encoded certificate under 700 bytes.
 pub const MAX_CALLSIGN_BYTES: usize = 64;
+pub const MAX_NET_NAME_BYTES: usize = 16;
 /// In the signed `first_slot`: the unit's earlier keys are valid until then. Without it, as in every
 /// certificate of the first release, they are replaced at once.
 const SCHEDULED_BIT: Slot = 1 << 62;
@@ -37,6 +38,11 @@ pub struct Certificate {
     pub hop_key_epoch: u32,
     pub kind: UnitKind,
     pub callsign: String,
+    pub role: Option<UnitRole>,
+    /// The division at the time of issue.
+    pub division: Option<String>,
+    /// Forwarders are planned among the units of one net.
+    pub net: Option<String>,
     pub(crate) ed25519_key: [u8; 32],
     /// `ed25519_key` as a point, or `None` if it is invalid or weak. Few keys sign frames, hence the box.
     frame_key: OnceLock<Option<Box<VerifyingKey>>>,
@@ -61,6 +67,22 @@ impl Certificate {
         })
     }
 
+    /// Checks a signature made by [`crate::Identity::sign_binding`].
+    pub fn verify_binding(
+        &self,
+        binding: &[u8; 32],
+        is_dialer: bool,
+        signature: &[u8; 64],
+    ) -> bool {
+        let payload = [&binding[..], &[is_dialer.into()]].concat();
+        Domain::Backhaul.verify_strict(&self.ed25519_key, &self.digest, &payload, signature)
+    }
+
+    /// Checks the result of [`crate::Identity::sign_export`].
+    pub fn verify_export(&self, hash: &[u8; 32], signature: &[u8; 64]) -> bool {
+        Domain::Export.verify_strict(&self.ed25519_key, &self.digest, hash, signature)
+    }
+
     /// Differs between certificates of different public keys.
     pub fn get_fingerprint(&self) -> u64 {
         u64::from_be_bytes(std::array::from_fn(|index| self.digest[index]))
@@ -71,6 +93,20 @@ impl Certificate {
             unit: self.key.unit,
             callsign: self.callsign.clone(),
             kind: self.kind,
+        }
+    }
+
+    pub fn has_command_role(&self) -> bool {
+        self.role == Some(UnitRole::Command)
+    }
+
+    pub fn get_description(&self) -> UnitDescription {
+        UnitDescription {
+            callsign: self.callsign.clone(),
+            kind: self.kind,
+            role: self.role,
+            division: self.division.clone(),
+            net: self.net.clone(),
         }
     }
 
@@ -104,8 +140,11 @@ impl Certificate {
             first_slot,
             replacement_slot: if is_scheduled { first_slot } else { 0 },
             hop_key_epoch: (data.first_slot >> HOP_KEY_EPOCH_SHIFT & MAX_HOP_KEY_EPOCH) as u32,
-            kind: data.kind,
-            callsign: data.callsign,
+            kind: data.description.kind,
+            callsign: data.description.callsign,
+            role: data.description.role,
+            division: data.description.division,
+            net: data.description.net,
             ed25519_key: data.public_keys.ed25519,
             frame_key: OnceLock::new(),
             x25519_key: data.public_keys.x25519,
@@ -121,8 +160,7 @@ impl Certificate {
                 key: self.key,
                 first_slot: self.first_slot
                     | encode_validity(self.replacement_slot, self.hop_key_epoch),
-                kind: self.kind,
-                callsign: self.callsign.clone(),
+                description: self.get_description(),
                 public_keys: PublicKeys {
                     ed25519: self.ed25519_key,
                     x25519: self.x25519_key,
@@ -158,8 +196,7 @@ const FORMAT_NAME: &str = "certificate";
 pub(crate) struct CertificateData {
     pub key: KeyId,
     pub first_slot: Slot,
-    pub kind: UnitKind,
-    pub callsign: String,
+    pub description: UnitDescription,
     pub public_keys: PublicKeys,
 }
 

@@ -134,6 +134,9 @@ pub(crate) enum Domain {
     Perimeter = 6,
     Roster = 7,
     SubtreeChunk = 8,
+    Message = 9,
+    Backhaul = 10,
+    Export = 20,
 }
 
 /// A public key, a message and a signature.

@@ -101,6 +101,17 @@ impl Identity {
         Domain::Frame.sign(&self.secrets.ed25519, &self.certificate.digest, message)
     }
 
+    /// Proves to the other end of a backhaul connection that this end holds the key.
+    pub fn sign_binding(&self, binding: &[u8; 32], is_dialer: bool) -> [u8; 64] {
+        let payload = [&binding[..], &[is_dialer.into()]].concat();
+        Domain::Backhaul.sign(&self.secrets.ed25519, &self.certificate.digest, &payload)
+    }
+
+    /// Vouches that an export of the history with this hash is complete as it left the node.
+    pub fn sign_export(&self, hash: &[u8; 32]) -> [u8; 64] {
+        Domain::Export.sign(&self.secrets.ed25519, &self.certificate.digest, hash)
+    }
+
     /// Costs one X25519 multiplication, so callers cache the result.
     pub fn derive_pair_keys(&self, peer: &Certificate) -> PairKeys {
         let shared_secret = self.secrets.compute_shared_secret(peer.x25519_key);
@@ -172,7 +183,7 @@ impl fmt::Debug for PairKeys {
 /// Three independent secret keys, derived from one stored seed.
 pub(crate) struct Secrets {
     seed: [u8; 32],
-    ed25519: SigningKey,
+    pub ed25519: SigningKey,
     pub x25519: StaticSecret,
     x25519_public_key: [u8; 32],
     pub aggregate: aggsig::SecretKey,

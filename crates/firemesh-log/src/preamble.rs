@@ -1,12 +1,17 @@
-//! What a self-contained run signs besides its fixes: a checkpoint of the log, and a link survey.
+//! What a self-contained run signs besides its fixes: a checkpoint of the log, a link survey and an extension.
 
-use firemesh_types::{UnitId, UpdateHash};
+use firemesh_types::{Slot, UnitId, UpdateHash};
 
 use crate::bits::{BitReader, BitWriter};
+use crate::extension::{Extension, OrderTable};
 use crate::format::truncate_hash;
 
 /// The most runs between two checkpoints. It bounds the size of a fork's proof.
 pub const MAX_SPAN_RUN_COUNT: usize = 16;
+/// In place of a checkpoint's slot count, it announces `max_used_slot`. The checkpoint follows that.
+const USED_SLOT_MARKER: u64 = 127;
+/// Likewise for the extension, which follows `max_used_slot`.
+const EXTENSION_MARKER: u64 = 126;
 /// The most units that one survey lists.
 pub const MAX_UNHEARD_COUNT: usize = 40;
 
@@ -14,13 +19,17 @@ pub const MAX_UNHEARD_COUNT: usize = 40;
 pub struct Preamble {
     pub checkpoint: Option<Checkpoint>,
     pub survey: Option<Survey>,
+    /// `Some` while the signer's time is before slots that it has used: the last of them. It is higher
+    /// after each jump back, so it orders the signer's runs where their slots do not.
+    pub max_used_slot: Option<Slot>,
+    pub extension: Extension,
 }
 
 /// Commits to the runs since the previous checkpoint. The first of them carries that checkpoint,
 /// so each one commits to the whole segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
-    /// How many slots before the checkpoint's run are covered, below 128. Zero starts a segment.
+    /// How many slots before the checkpoint's run are covered, below 126. Zero starts a segment.
     pub slot_count: u8,
     pub digest: UpdateHash,
 }
@@ -57,7 +66,31 @@ impl Preamble {
         (self != Self::default()).then(|| Box::new(self))
     }
 
-    pub(crate) fn write(&self, writer: &mut BitWriter) {
+    /// Returns what the bundle's next run has if it states no preamble. Neighbours answer an order together.
+    pub(crate) fn to_successor(&self) -> Option<Box<Self>> {
+        let extension = Extension {
+            receipts: self.extension.receipts.clone(),
+            health: None,
+        };
+        Self {
+            extension,
+            ..Self::default()
+        }
+        .into_boxed()
+    }
+
+    pub(crate) fn write(&self, writer: &mut BitWriter, orders: &mut OrderTable) {
+        if let Some(slot) = self.max_used_slot {
+            writer.write_optional(Some(slot), |writer, slot| {
+                writer.write_bits(7, USED_SLOT_MARKER);
+                writer.write_bytes(&slot.to_be_bytes());
+            });
+        }
+        if self.extension != Extension::default() {
+            writer.write_flag(true);
+            writer.write_bits(7, EXTENSION_MARKER);
+            self.extension.write(writer, orders);
+        }
         writer.write_optional(self.checkpoint.as_ref(), |writer, checkpoint| {
             writer.write_bits(7, checkpoint.slot_count.into());
             if checkpoint.slot_count > 0 {
@@ -70,15 +103,30 @@ impl Preamble {
         });
     }
 
-    pub(crate) fn read(reader: &mut BitReader) -> Option<Self> {
+    pub(crate) fn read(reader: &mut BitReader, orders: &mut OrderTable) -> Option<Self> {
+        let mut slot_count = reader.read_optional(|reader| reader.read_bits(7))?;
+        let mut max_used_slot = None;
+        if slot_count == Some(USED_SLOT_MARKER) {
+            max_used_slot = Some(Slot::from_be_bytes(reader.read_array()?));
+            slot_count = reader.read_optional(|reader| reader.read_bits(7))?;
+        }
+        let mut extension = Extension::default();
+        if slot_count == Some(EXTENSION_MARKER) {
+            extension = Extension::read(reader, orders)?;
+            slot_count = reader.read_optional(|reader| reader.read_bits(7))?;
+        }
         Some(Self {
-            checkpoint: reader.read_optional(|reader| match reader.read_bits(7)? as u8 {
-                0 => Some(Checkpoint::SEGMENT_START),
-                slot_count => Some(Checkpoint {
-                    slot_count,
+            max_used_slot,
+            extension,
+            checkpoint: match slot_count {
+                None => None,
+                Some(0) => Some(Checkpoint::SEGMENT_START),
+                Some(EXTENSION_MARKER | USED_SLOT_MARKER) => return None,
+                Some(slot_count) => Some(Checkpoint {
+                    slot_count: slot_count as u8,
                     digest: reader.read_array()?,
                 }),
-            })?,
+            },
             survey: reader.read_optional(|reader| {
                 Some(Survey {
                     range_codes: reader.read_array()?,

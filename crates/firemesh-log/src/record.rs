@@ -58,7 +58,7 @@ impl Record {
         Self::verify(deserialize(RECORD_NAME, body)?, incident)
     }
 
-    pub(crate) fn as_hop_key_chunk(&self) -> Option<&HopKeyChunk> {
+    pub fn as_hop_key_chunk(&self) -> Option<&HopKeyChunk> {
         match self {
             Self::HopKey(chunk) => Some(chunk),
             _ => None,
@@ -132,6 +132,11 @@ impl Record {
         }
         Self::from_authentic(data, incident)
     }
+}
+
+/// `bytes` is an encoded record.
+pub fn is_certificate(bytes: &[u8]) -> bool {
+    bytes.starts_with(&CERTIFICATE_PREFIX)
 }
 
 /// Returns the form of an encoded record for the radio. A certificate's is about a third shorter.

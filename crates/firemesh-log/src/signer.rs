@@ -134,7 +134,10 @@ impl Signer {
         let has_clock_jumped = |range: &mut RangeInclusive<Slot>| {
             current_slot < *range.start() || current_slot > add_ms(*range.end(), MAX_GAP_MS)
         };
+        let mut is_second_jump =
+            self.last_request_slot.is_none() && self.retired.count_future_ranges(current_slot) > 1;
         if let Some(range) = self.reserved.take_if(has_clock_jumped) {
+            is_second_jump = self.get_max_used_slot(*range.start()).is_some();
             // A bound from the abandoned time would block every slot up to it.
             let skipped_slot = self.min_slot.checked_sub(1);
             if current_slot < *range.start() {
@@ -151,6 +154,10 @@ impl Signer {
                     .insert(*range.start()..=last_slot, current_slot);
             }
             self.last_signed = None;
+        }
+        // The runs of this time must follow those of an earlier jump back, whose slots may be higher.
+        if is_second_jump && let Some(slot) = self.get_max_used_slot(current_slot) {
+            (self.retired).insert(slot..=slot.saturating_add(1), current_slot);
         }
         // At least one slot ahead, however long slots are.
         let mut duration_ms = RESERVATION_MS.max(slot_ms);
@@ -216,6 +223,11 @@ impl Signer {
             self.reserved = Some(range);
             self.extend_reservation();
         }
+    }
+
+    /// Returns the [`Preamble::max_used_slot`] of a run that begins in `slot`.
+    pub fn get_max_used_slot(&self, slot: Slot) -> Option<Slot> {
+        self.retired.find_future_end(slot)
     }
 
     /// Returns whether the log may have an update in `slot`, signed directly or by a later link.

@@ -48,6 +48,16 @@ impl SlotRanges {
         (indexes.iter().copied().find(is_ordinary)).or(indexes.first().copied())
     }
 
+    /// Returns the last slot, if a range begins after `slot`.
+    pub fn find_future_end(&self, slot: Slot) -> Option<Slot> {
+        let last = self.0.last().filter(|range| *range.start() > slot)?;
+        Some(*last.end())
+    }
+
+    pub fn count_future_ranges(&self, slot: Slot) -> usize {
+        self.0.iter().filter(|range| *range.start() > slot).count()
+    }
+
     pub fn overlaps(&self, first: Slot, last: Slot) -> bool {
         let mut ranges = self.0.iter();
         ranges.any(|range| *range.start() <= last && first <= *range.end())

@@ -4,6 +4,7 @@ use firemesh_types::{KeyId, Report, Slot, UpdateHash};
 use serde::{Deserialize, Serialize};
 
 use crate::bits::BitWriter;
+use crate::extension::OrderTable;
 use crate::format::truncate_hash;
 use crate::{Certificate, Checkpoint, Preamble};
 
@@ -69,7 +70,7 @@ impl HashedUpdate {
         };
         let mut writer = BitWriter::default();
         writer.write_bytes(&canonical);
-        preamble.write(&mut writer);
+        preamble.write(&mut writer, &mut OrderTable::default());
         let opening = match preamble.checkpoint {
             Some(Checkpoint::SEGMENT_START) => Opening::WithSegmentStart,
             _ => Opening::WithPreamble,

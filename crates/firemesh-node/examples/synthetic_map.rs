@@ -110,5 +110,6 @@ fn build_entry(report: &FixedReport, now_ms: UnixMs) -> PictureEntry {
         trust: Trust::Trusted,
         suspicion: None,
         is_from_before_restart: false,
+        age_offset_ms: 0,
     }
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
-use std::{fs, iter, mem, thread};
+use std::{iter, mem, thread};
 
 use serde::{Deserialize, Serialize};
 
 use crate::alerts::{Alert, AlertChange, AlertEvaluator, AlertTransition};
-use crate::storage::{Archive, LostEntries, ignore_not_found, list_archive_files};
+use crate::storage::{Archive, LostEntries, is_message_line, visit_log_lines};
 use crate::warning::ThrottledWarning;
 
 #[derive(Serialize, Deserialize)]
@@ -101,19 +101,16 @@ fn visit_transitions(
     mut visit: impl FnMut(AlertTransition),
 ) -> io::Result<usize> {
     let mut unreadable_count = 0;
-    let files = list_archive_files(state_directory)?;
-    for file in files.iter().filter(|file| file.first_slot.is_none()) {
-        let bytes = ignore_not_found(fs::read(state_directory.join(file.to_string())))?;
-        for line in bytes.split_inclusive(|&byte| byte == b'\n') {
-            match serde_json::from_slice(line) {
-                Ok(Line {
-                    version: VERSION,
-                    transition,
-                }) => visit(transition),
-                _ => unreadable_count += 1,
-            }
+    visit_log_lines(state_directory, |line| {
+        match (!is_message_line(line)).then(|| serde_json::from_slice(line)) {
+            None => {}
+            Some(Ok(Line {
+                version: VERSION,
+                transition,
+            })) => visit(transition),
+            Some(_) => unreadable_count += 1,
         }
-    }
+    })?;
     Ok(unreadable_count)
 }
 
@@ -129,6 +126,8 @@ fn encode_alert_line(transition: &AlertTransition) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use serde_json::json;
 
     use super::*;

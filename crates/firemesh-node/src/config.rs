@@ -3,15 +3,18 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
+use firemesh_backhaul::BackhaulConfig;
 use firemesh_proto::ProtocolKind;
 use serde::Deserialize;
 use toml::de::{DeTable, DeValue};
 
+use crate::adsb::AdsbConfig;
 use crate::api::ApiConfig;
 use crate::output::OutputConfig;
-use crate::position::PositionConfig;
+use crate::position::{FixedPosition, PositionConfig};
 use crate::radio::RadioConfig;
-use crate::setting::SettingError;
+use crate::radio::second::SecondRadioConfig;
+use crate::setting::{SettingError, ensure_setting};
 use crate::storage::HistoryConfig;
 
 /// Relative paths in the file are relative to its directory.
@@ -24,12 +27,21 @@ pub struct NodeConfig {
     pub roster_file: PathBuf,
     #[serde(default = "get_default_state_directory")]
     pub state_directory: PathBuf,
+    /// Linux's power_supply class, which has the host's batteries.
+    #[serde(default = "get_default_power_supply_directory")]
+    pub power_supply_directory: PathBuf,
     #[serde(default)]
     pub protocol: ProtocolKind,
-    pub radio: RadioConfig,
+    /// Only a node with a backhaul may lack it.
+    pub radio: Option<RadioConfig>,
+    pub second_radio: Option<SecondRadioConfig>,
+    pub backhaul: Option<BackhaulConfig>,
     #[serde(default)]
     pub api: ApiConfig,
     pub position: Option<PositionConfig>,
+    pub fixed_position: Option<FixedPosition>,
+    #[serde(default)]
+    pub adsb: AdsbConfig,
     #[serde(default)]
     pub output: OutputConfig,
     #[serde(default)]
@@ -58,8 +70,26 @@ impl NodeConfig {
         if let Some(traffic) = &self.output.mavlink {
             traffic.validate(self.position.as_ref())?;
         }
-        if let RadioConfig::Udp(radio) = &self.radio {
+        ensure_setting!(
+            "radio",
+            self.radio.is_some() || self.backhaul.is_some(),
+            "missing table [radio.udp], which a node without [backhaul] needs"
+        );
+        ensure_setting!(
+            "backhaul",
+            self.backhaul
+                .as_ref()
+                .is_none_or(|backhaul| backhaul.listen.is_some() || !backhaul.hubs.is_empty()),
+            "[backhaul] needs hubs to dial, or an address in listen"
+        );
+        if let Some(RadioConfig::Udp(radio)) = &self.radio {
             radio.validate()?;
+        }
+        if let Some(radio) = &self.second_radio {
+            radio.validate(self.radio.as_ref())?;
+        }
+        if let Some(position) = &self.fixed_position {
+            position.validate()?;
         }
         self.api.validate()
     }
@@ -69,7 +99,11 @@ impl NodeConfig {
         resolve(&mut self.identity_file);
         resolve(&mut self.roster_file);
         resolve(&mut self.state_directory);
+        resolve(&mut self.power_supply_directory);
         self.api.resolve_paths(base_directory);
+        if let Some(server) = (self.output.cot.as_mut()).and_then(|cot| cot.tak_server.as_mut()) {
+            server.resolve_paths(base_directory);
+        }
         if let Some(position) = &mut self.position {
             position.resolve_paths(base_directory);
         }
@@ -98,6 +132,10 @@ fn get_default_identity_file() -> PathBuf {
 
 fn get_default_roster_file() -> PathBuf {
     "roster.bin".into()
+}
+
+fn get_default_power_supply_directory() -> PathBuf {
+    "/sys/class/power_supply".into()
 }
 
 fn get_default_state_directory() -> PathBuf {

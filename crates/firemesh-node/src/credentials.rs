@@ -187,6 +187,16 @@ pub fn check_secret_file_mode(path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Requires that both are of one incident.
+pub fn read_identity_and_roster(
+    identity_file: &Path,
+    roster_file: &Path,
+) -> anyhow::Result<(Arc<Identity>, Roster)> {
+    let credentials = Credentials::load(identity_file)?;
+    let roster = credentials.load_roster(roster_file)?;
+    Ok((credentials.identity, roster))
+}
+
 fn read_identity(path: &Path) -> anyhow::Result<Identity> {
     check_secret_file_mode(path)?;
     decode_file(path, Identity::decode)
@@ -233,7 +243,7 @@ mod tests {
         }
     }
 
-    /// Known issue "An identity file that is overwritten unread".
+    /// A limit of the rotations that 0.3.0 has scheduled.
     #[test]
     #[should_panic(expected = "the unread identity is lost")]
     fn identity_that_no_node_has_read_outlasts_the_file_of_a_later_rotation() {
@@ -257,7 +267,7 @@ mod tests {
         assert_eq!(epoch, Some(1), "the unread identity is lost");
     }
 
-    /// Known issue "A key that was moved to another device".
+    /// A limit of the rotations that 0.3.0 has scheduled.
     #[test]
     #[should_panic(expected = "the moved key signs again")]
     fn identity_that_was_moved_away_is_not_restored() {

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use firemesh_proto::{Boot, Input, Protocol, StateFile};
+use firemesh_proto::{Boot, DualRadioNode, Input, Protocol, StateFile};
 use firemesh_types::UnitId;
 use signal_hook::iterator::Signals;
 
@@ -12,13 +12,19 @@ use crate::airtime::AirtimeMeter;
 use crate::alert_log::start_alert_log;
 use crate::alerts::AlertEvaluator;
 use crate::api;
+use crate::backhaul::BackhaulLink;
 use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
 use crate::config::NodeConfig;
 use crate::credentials::Credentials;
+use crate::device_health::start_health_reports;
 use crate::event_loop::EventLoop;
+use crate::fill_link::{FillLink, select_fill_hours};
 use crate::handle::NodeHandle;
+use crate::history::fill::Filler;
 use crate::history::verify_contents;
 use crate::inbox::{Message, create_inbox};
+use crate::radio::absent::AbsentRadio;
+use crate::radio::second::SecondRadio;
 use crate::radio::stand_in::StandInRadio;
 use crate::radio::udp::UdpRadio;
 use crate::radio::{Radio, RadioConfig};
@@ -44,6 +50,9 @@ impl Daemon {
     ) -> anyhow::Result<Self> {
         let reload_signals = Signals::new([signal_hook::consts::SIGHUP])?;
         let mut credentials = Credentials::load(&config.identity_file)?;
+        if config.fixed_position.is_some() {
+            position::FixedPosition::check_kind(credentials.identity.certificate.kind)?;
+        }
         let roster = Arc::new(credentials.load_roster(&config.roster_file)?);
         let mut state = StateDirectory::open_for_incident(
             &config.state_directory,
@@ -61,16 +70,21 @@ impl Daemon {
             .restore_previous_identity(&stored_identity, state.directory.read_instance_id());
         // Left to the first check, this would delay it just when the node has to catch up.
         roster.prepare_verification();
-        let mut radio = open_radio(&config.radio)?;
+        let mut radio = open_radio(config.radio.as_ref())?;
+        let second_radio = (config.second_radio.as_ref().map(SecondRadio::open)).transpose()?;
 
         let (sender, inbox) = create_inbox()?;
         let [
+            backhaul_sender,
             command_sender,
             counter_sender,
             disk_sender,
             identity_sender,
             submission_sender,
         ] = std::array::from_fn(|_| sender.clone());
+        let backhaul = (config.backhaul.as_ref())
+            .map(|config| BackhaulLink::start(config, move || backhaul_sender.wake_receiver()))
+            .transpose()?;
         let identity = Arc::clone(&credentials.identity);
         let handle = NodeHandle::new(
             NodeState {
@@ -83,6 +97,13 @@ impl Daemon {
         );
         let retired_units = state.load_retired_units(&roster)?;
         let archive = state.directory.open_archive(config.history);
+        let history_fill = (backhaul.as_ref())
+            .map(|link| {
+                let hour_count = select_fill_hours(config, &identity.certificate);
+                let filler = Filler::new(Arc::clone(&archive), Arc::clone(&roster), hour_count)?;
+                FillLink::start(filler, handle.clone(), link.transport.create_sender())
+            })
+            .transpose()?;
         let api_server = start_services(
             config,
             &handle,
@@ -95,7 +116,7 @@ impl Daemon {
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
         let (profile, now) = (radio.get_profile(), read_monotonic_clock());
-        let mut protocol = start_protocol(Boot {
+        let boot = Boot {
             identity: previous_identity.clone().unwrap_or(Arc::clone(&identity)),
             roster,
             radio: profile,
@@ -104,10 +125,41 @@ impl Daemon {
             now,
             wall_clock_ms: read_wall_clock_ms(),
             stored: state.stored,
-        });
+        };
+        let mut protocol = match second_radio.as_ref().zip(config.second_radio.as_ref()) {
+            None => start_protocol(boot),
+            Some((second, config)) => {
+                let second_boot = Boot {
+                    radio: second.radio.get_profile(),
+                    may_relay: second.radio.may_relay(),
+                    ..boot.clone()
+                };
+                Box::new(DualRadioNode::new(
+                    start_protocol(boot),
+                    second_boot,
+                    config.get_net(),
+                ))
+            }
+        };
         let mut outputs = Vec::new();
-        if config.position.is_some() {
-            protocol.handle_input(now, Input::PositionSourceStarted, &mut outputs);
+        if let Some(position) = &config.position {
+            let max_delay = position.get_max_delay();
+            protocol.handle_input(
+                now,
+                Input::PositionSourceStarted { max_delay },
+                &mut outputs,
+            );
+        }
+        if let Some(position) = config.fixed_position {
+            protocol.handle_input(
+                now,
+                Input::FixedPosition(position.to_gnss_fix()),
+                &mut outputs,
+            );
+        }
+        if backhaul.is_some() {
+            let has_radio = (config.radio.as_ref()).is_some_and(|radio| !radio.is_absent());
+            protocol.handle_input(now, Input::BackhaulStarted { has_radio }, &mut outputs);
         }
         if previous_identity.is_some() {
             protocol.handle_input(now, Input::Identity(identity), &mut outputs);
@@ -123,6 +175,9 @@ impl Daemon {
         let event_loop = EventLoop {
             protocol,
             radio,
+            second_radio,
+            backhaul,
+            history_fill,
             handle,
             inbox,
             verifier: Verifier::start(move |job_id, verdicts| {
@@ -168,10 +223,11 @@ impl Daemon {
     }
 }
 
-fn open_radio(config: &RadioConfig) -> anyhow::Result<Box<dyn Radio>> {
+fn open_radio(config: Option<&RadioConfig>) -> anyhow::Result<Box<dyn Radio>> {
     Ok(match config {
-        RadioConfig::StandIn(config) => Box::new(StandInRadio::open(config)?),
-        RadioConfig::Udp(config) => Box::new(UdpRadio::open(config)?),
+        None => Box::new(AbsentRadio::open()?),
+        Some(RadioConfig::StandIn(config)) => Box::new(StandInRadio::open(config)?),
+        Some(RadioConfig::Udp(config)) => Box::new(UdpRadio::open(config)?),
     })
 }
 
@@ -186,6 +242,8 @@ fn start_services(
     let alerts = AlertEvaluator::new(config.api.alerts, handle.clone())?;
     alerts.set_retired_units(retired_units);
     start_alert_log(&alerts, Arc::clone(&archive))?;
+    crate::adsb::start_receiver(&config.adsb, handle)?;
+    start_health_reports(config.power_supply_directory.clone(), handle.clone())?;
     let source = position::start_source(
         config.position.as_ref(),
         handle,

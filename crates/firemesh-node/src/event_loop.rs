@@ -7,16 +7,22 @@ use std::time::Duration;
 use anyhow::Context;
 use firemesh_log::Record;
 use firemesh_proto::{Input, Output, Protocol, StateFile};
-use firemesh_types::{FeedEvent, LinkId, Monotonic};
+use firemesh_types::{
+    BackhaulEvent, FeedEvent, LinkId, MessageBody, MessageId, MessageRefusal, Monotonic,
+};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::airtime::AirtimeMeter;
+use crate::backhaul::BackhaulLink;
 use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
 use crate::credentials::Credentials;
+use crate::fill_link::FillLink;
 use crate::handle::{Command, NodeHandle};
 use crate::inbox::{Inbox, Message};
-use crate::radio::{Radio, RadioEvent};
+use crate::radio::second::SecondRadio;
+use crate::radio::{Radio, RadioEvent, pass_events};
+use crate::shift_start::find_return_to_duty;
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
 use crate::submission::{
     MISSED_HOP_KEY_ERROR, STORE_TIMEOUT, SubmitReceipt, SubmitReply, assess_records, check_own_key,
@@ -28,6 +34,9 @@ use crate::warning::print_warning;
 pub(crate) struct EventLoop {
     pub protocol: Box<dyn Protocol>,
     pub radio: Box<dyn Radio>,
+    pub second_radio: Option<SecondRadio>,
+    pub backhaul: Option<BackhaulLink>,
+    pub history_fill: Option<FillLink>,
     pub handle: NodeHandle,
     pub inbox: Inbox,
     pub verifier: Verifier,
@@ -67,6 +76,10 @@ impl EventLoop {
         if is_status_due {
             self.next_status = now + STATUS_INTERVAL;
             self.publish_status(now);
+            if let Some(body) = self.handle.read_state(find_return_to_duty) {
+                self.handle_input(Input::Messages(&[body]));
+                self.dispatch_outputs();
+            }
             if let Some(bytes) = self.credentials.take_identity_to_store(now) {
                 self.push_disk_request(StateFile::Identity, DiskRequest::Store(bytes));
             }
@@ -87,6 +100,11 @@ impl EventLoop {
             self.handle_input(Input::FramesSent(LinkId::PRIMARY, outcome.sent_frame_count));
             deadline = now;
         }
+        if let Some(second) = &mut self.second_radio {
+            let due = (second.flush(now, &mut *self.protocol, &mut self.outputs))
+                .context("cannot write to the second radio")?;
+            deadline = deadline.min(due.unwrap_or(deadline));
+        }
         self.next_receive_time = match self.queued_frame_count {
             0 if !self.radio.has_backlog() => now + self.protocol.get_receive_delay(),
             _ => now,
@@ -95,21 +113,44 @@ impl EventLoop {
     }
 
     pub fn receive_inputs(&mut self, deadline: Monotonic) -> anyhow::Result<()> {
-        let [has_radio_events, has_messages] = self.wait_until(deadline)?;
+        let [has_radio_events, has_messages, has_second_radio_events] =
+            self.wait_until(deadline)?;
         if has_radio_events {
             self.receive_radio_events()
                 .context("cannot read from the radio")?;
+        }
+        if let Some(second) = self
+            .second_radio
+            .as_mut()
+            .filter(|_| has_second_radio_events)
+        {
+            (second.receive_events(&mut *self.protocol, &mut self.outputs))
+                .context("cannot read from the second radio")?;
         }
         if has_messages {
             for message in self.inbox.take_messages() {
                 self.handle_message(message);
             }
+            for (id, event) in self
+                .backhaul
+                .iter_mut()
+                .flat_map(|link| link.transport.take_events())
+            {
+                if let (BackhaulEvent::Closed, Some(fill)) = (&event, &mut self.history_fill) {
+                    fill.remove_connection(id);
+                }
+                (self.protocol).handle_input(
+                    read_monotonic_clock(),
+                    Input::Backhaul(id, event),
+                    &mut self.outputs,
+                );
+            }
         }
         Ok(())
     }
 
-    /// Returns whether the radio and the inbox may have input.
-    fn wait_until(&self, deadline: Monotonic) -> io::Result<[bool; 2]> {
+    /// Returns whether the radio, the inbox and the second radio may have input.
+    fn wait_until(&self, deadline: Monotonic) -> io::Result<[bool; 3]> {
         let now = read_monotonic_clock();
         let receive_time = (self.radio.get_next_receive_time()).max(self.next_receive_time);
         let is_radio_deferred = now < receive_time;
@@ -118,47 +159,42 @@ impl EventLoop {
             false => (deadline, PollFlags::IN),
         };
         let timeout = Timespec::try_from(deadline - now).map_err(io::Error::other)?;
+        let second_socket = (self.second_radio.as_ref()).map(|second| second.radio.get_socket());
         let mut descriptors = [
             PollFd::from_borrowed_fd(self.radio.get_socket(), radio_flags),
             PollFd::from_borrowed_fd(self.inbox.get_waker(), PollFlags::IN),
+            PollFd::from_borrowed_fd(
+                second_socket.unwrap_or(self.inbox.get_waker()),
+                PollFlags::IN,
+            ),
         ];
-        match poll(&mut descriptors, Some(&timeout)) {
+        let descriptor_count = 2 + usize::from(second_socket.is_some());
+        match poll(&mut descriptors[..descriptor_count], Some(&timeout)) {
             Ok(_) | Err(Errno::INTR) => {
-                let [radio, inbox] = descriptors.map(|descriptor| descriptor.revents());
-                Ok([is_radio_deferred || !radio.is_empty(), !inbox.is_empty()])
+                let [radio, inbox, second] =
+                    descriptors.map(|descriptor| !descriptor.revents().is_empty());
+                Ok([is_radio_deferred || radio, inbox, second])
             }
             Err(error) => Err(error.into()),
         }
     }
 
     fn receive_radio_events(&mut self) -> io::Result<()> {
-        let undecryptable_count = self.radio.get_undecryptable_count();
-        self.radio.receive(&mut |event| {
-            // Read for each event, because this thread can lose the CPU at any point.
-            let now = read_monotonic_clock();
-            let input = match event {
-                RadioEvent::Frame(frame) => {
-                    self.heard_airtime.count_frame(frame);
-                    Input::Frame(LinkId::PRIMARY, frame)
-                }
+        let (protocol, outputs) = (&mut *self.protocol, &mut self.outputs);
+        pass_events(
+            &mut *self.radio,
+            LinkId::PRIMARY,
+            self.next_receive_time,
+            protocol,
+            outputs,
+            |event| match *event {
+                RadioEvent::Frame(frame) => self.heard_airtime.count_frame(frame),
                 RadioEvent::FramesSent(frame_count) => {
-                    self.queued_frame_count = self.queued_frame_count.saturating_sub(frame_count);
-                    Input::FramesSent(LinkId::PRIMARY, frame_count)
+                    self.queued_frame_count = self.queued_frame_count.saturating_sub(frame_count)
                 }
-                RadioEvent::Dwell(dwell_index) => Input::Dwell(LinkId::PRIMARY, dwell_index),
-                RadioEvent::Gnss { epoch, read_at } => Input::Gnss {
-                    epoch,
-                    queue_delay: now - read_at,
-                },
-                RadioEvent::Record(record) => Input::Record(record),
-                RadioEvent::Harness(message) => Input::Harness(message),
-            };
-            self.protocol.handle_input(now, input, &mut self.outputs);
-        })?;
-        if self.radio.get_undecryptable_count() > undecryptable_count {
-            self.handle_input(Input::UndecryptableFrames(LinkId::PRIMARY));
-        }
-        Ok(())
+                _ => {}
+            },
+        )
     }
 
     fn handle_message(&mut self, message: Message) {
@@ -216,14 +252,41 @@ impl EventLoop {
                 };
                 self.protocol.handle_input(now, input, &mut self.outputs);
             }
+            Command::Health(health) => self.handle_input(Input::Health(health)),
             // A full queue drops `reply`, which tells the client.
             Command::SubmitRecords { file, reply } => {
                 _ = self.submitted_files.try_send((file, reply))
+            }
+            Command::SendMessages { bodies, reply } => self.send_messages(&bodies, reply),
+            Command::SendTransient(body) => self.handle_input(Input::Messages(&[body])),
+            Command::ExportLinkModel { reply } => {
+                _ = reply.try_send(self.protocol.export_link_model())
             }
             Command::ExportRecords { reply } => _ = reply.try_send(self.protocol.export_records()),
             Command::ExportProof { key, reply } => {
                 let _ = reply.try_send(self.protocol.export_proof(key));
             }
+        }
+    }
+
+    fn send_messages(
+        &mut self,
+        bodies: &[MessageBody],
+        reply: SyncSender<Result<Vec<MessageId>, MessageRefusal>>,
+    ) {
+        self.handle_input(Input::Messages(bodies));
+        let is_reply = |output: &mut Output| matches!(output, Output::MessageReply(_));
+        match self.outputs.extract_if(.., is_reply).last() {
+            Some(Output::MessageReply(Ok(ids))) => {
+                let deadline = read_monotonic_clock() + STORE_TIMEOUT;
+                (self.disk_queue).await_next_store(StateFile::Messages, deadline, move |result| {
+                    let result =
+                        result.map_err(|error| MessageRefusal::NotSaved(error.to_string()));
+                    let _ = reply.try_send(result.map(|()| ids));
+                });
+            }
+            Some(Output::MessageReply(refusal)) => _ = reply.try_send(refusal),
+            _ => _ = reply.try_send(Err(MessageRefusal::Unavailable)),
         }
     }
 
@@ -298,6 +361,12 @@ impl EventLoop {
         }));
         self.publish_feed();
         for output in outputs.drain(..) {
+            let Some(output) = (match &mut self.second_radio {
+                Some(second) => second.apply_output(output),
+                None => Some(output),
+            }) else {
+                continue;
+            };
             match output {
                 Output::Transmit {
                     frame, frame_type, ..
@@ -322,7 +391,22 @@ impl EventLoop {
                     job,
                     is_urgent,
                 } => self.verifier.submit_job(job_id, job, is_urgent),
+                Output::Backhaul(id, request) => {
+                    if let Some(link) = &self.backhaul {
+                        link.transport.apply_request(id, request);
+                    }
+                }
+                Output::BackhaulPeer(id, key) => {
+                    (self.history_fill.iter_mut()).for_each(|fill| fill.add_connection(id, key));
+                }
+                Output::HistoryFrame(id, frame) => {
+                    if let Some(fill) = &mut self.history_fill {
+                        fill.add_frame(id, frame);
+                    }
+                }
                 Output::Harness(message) => self.radio.send_harness_message(&message),
+                // No client waits for it.
+                Output::MessageReply(_) => {}
                 Output::Feed(_) => unreachable!("feed events were extracted above"),
             }
         }
@@ -361,6 +445,13 @@ impl EventLoop {
     fn publish_status(&mut self, now: Monotonic) {
         let mut status = self.protocol.get_status(now);
         status.has_unsaved_state = self.disk_queue.has_unsaved_state();
+        if let Some((backhaul, link)) = status.backhaul.as_mut().zip(self.backhaul.as_mut()) {
+            backhaul.hubs = link.refresh_hubs();
+        }
+        if let Some((status, second)) = status.second_radio.as_mut().zip(self.second_radio.as_mut())
+        {
+            second.complete_status(now, status);
+        }
         status.radio_problem = self.radio.get_problem().map(str::to_owned);
         (status.dropped_frames)
             .insert("undecryptable".into(), self.radio.get_undecryptable_count());

@@ -1,11 +1,14 @@
 //! How the API, the position inputs and the outputs reach the protocol thread.
 
-use std::sync::mpsc::SyncSender;
+use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use firemesh_log::RecordSnapshot;
-use firemesh_types::{GnssEpoch, KeyId, Monotonic};
+use firemesh_types::{
+    DeviceHealth, GnssEpoch, KeyId, LinkModel, MessageBody, MessageId, MessageRefusal, Monotonic,
+};
 
+use crate::messages::MessageBoard;
 use crate::shared::NodeState;
 use crate::submission::SubmitReceipt;
 
@@ -16,14 +19,25 @@ pub enum Command {
         epoch: GnssEpoch,
         read_at: Monotonic,
     },
+    Health(DeviceHealth),
     /// Verifies and spreads the records of a file that the authority wrote. The reply is the
     /// receipt, or the reason for refusal.
     SubmitRecords {
         file: Vec<u8>,
         reply: SyncSender<Result<SubmitReceipt, String>>,
     },
+    /// Signs and spreads all of `bodies`, or none. The reply comes once they are on disk.
+    SendMessages {
+        bodies: Vec<MessageBody>,
+        reply: SyncSender<Result<Vec<MessageId>, MessageRefusal>>,
+    },
+    /// Signs and spreads a message that is not stored. Nobody learns of a refusal.
+    SendTransient(MessageBody),
     ExportRecords {
         reply: SyncSender<RecordSnapshot>,
+    },
+    ExportLinkModel {
+        reply: SyncSender<Option<LinkModel>>,
     },
     ExportProof {
         key: KeyId,
@@ -53,6 +67,20 @@ impl NodeHandle {
 
     pub fn update_state(&self, update: impl FnOnce(&mut NodeState)) {
         update(&mut self.state.write().unwrap_or_else(PoisonError::into_inner));
+    }
+
+    pub fn get_message_board(&self) -> MessageBoard {
+        self.read_state(|state| state.messages.clone())
+    }
+
+    /// Blocks until the protocol thread has answered [`Command::SendMessages`].
+    pub fn send_messages(
+        &self,
+        bodies: Vec<MessageBody>,
+    ) -> Result<Vec<MessageId>, MessageRefusal> {
+        let (reply, receiver) = mpsc::sync_channel(1);
+        self.send_command(Command::SendMessages { bodies, reply });
+        (receiver.recv()).unwrap_or(Err(MessageRefusal::Unavailable))
     }
 
     pub fn send_command(&self, command: Command) {

@@ -78,7 +78,7 @@ impl InboxSender {
         }
     }
 
-    fn wake_receiver(&self) {
+    pub fn wake_receiver(&self) {
         // The only possible error is a saturated counter, which is readable.
         let _ = rustix::io::write(&self.waker, &1u64.to_ne_bytes());
     }

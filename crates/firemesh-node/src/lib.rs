@@ -1,25 +1,31 @@
 //! The daemon: sockets, disk, clock, configuration and the HTTP API.
 
+pub mod adsb;
 mod airtime;
 pub mod alert_log;
 pub mod alerts;
 pub mod api;
+mod backhaul;
 pub mod clock;
 pub mod config;
 pub mod credentials;
 pub mod daemon;
+mod device_health;
 mod essential_thread;
 mod event_loop;
+mod fill_link;
 pub mod handle;
 pub mod history;
 mod identity_copy;
 mod inbox;
 pub mod link;
+pub mod messages;
 pub mod output;
 pub mod position;
 pub mod radio;
 mod setting;
 pub mod shared;
+mod shift_start;
 mod source_health;
 pub mod storage;
 pub mod submission;
@@ -28,3 +34,4 @@ pub mod tracks;
 mod udp_socket;
 mod verifier;
 pub mod warning;
+mod zones;

@@ -8,6 +8,16 @@ pub(crate) struct SettingError {
     pub message: String,
 }
 
+impl SettingError {
+    /// For a table whose type also serves under another name.
+    pub fn rename_table(self, from: &str, to: &str) -> Self {
+        Self {
+            key_path: self.key_path.replace(from, to),
+            message: self.message.replace(from, to),
+        }
+    }
+}
+
 impl std::fmt::Display for SettingError {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(&self.message)

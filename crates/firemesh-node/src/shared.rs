@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use firemesh_interop::adsb::{AdsbTable, TrafficReports};
+use firemesh_interop::mavlink::BatteryMonitor;
 use firemesh_types::{
-    FeedEvent, KeyId, Monotonic, PictureEntry, ProtocolStatus, Slot, TimeBase, Trust, UnitId,
-    UnitProfile, UnixMs,
+    FeedEvent, HealthReport, KeyId, Message, MessageBody, Monotonic, PictureEntry, ProtocolStatus,
+    Slot, TimeBase, TimeBound, TimeOrigin, Trust, UnitId, UnitProfile, UnitRole, UnixMs,
 };
 
 use crate::clock::read_monotonic_clock;
+use crate::history::fill::FillStatus;
 use crate::link::LinkHealth;
+use crate::messages::MessageBoard;
 use crate::radio::BroadcastRepeater;
 use crate::source_health::SourceHealth;
 use crate::tracks::{TRACK_INTERVAL_MS, Tracks};
@@ -19,17 +23,30 @@ const BOOT_TIME_MARGIN_MS: UnixMs = 2000;
 /// A slot that never comes, so that its entry has no age.
 const UNKNOWN_SLOT: Slot = Slot::MAX;
 
+pub type HealthReports = BTreeMap<UnitId, Arc<HealthReport>>;
+
 /// One unit as this node knows it.
 #[derive(Clone, Debug)]
 pub struct UnitState {
     pub profile: Arc<UnitProfile>,
     /// `None` until the unit is first heard.
     pub entry: Option<PictureEntry>,
+    pub role: Option<UnitRole>,
+    certified_division: Option<Arc<str>>,
     /// The highest sequence number that this boot or an earlier one has shown.
     max_sequence: Slot,
+    /// Of `entry`, and of the next.
+    age_offset_ms: u64,
 }
 
 impl UnitState {
+    /// Returns the division that command has assigned, or else the certified one.
+    pub fn get_division<'a>(&'a self, messages: &'a MessageBoard) -> Option<&'a str> {
+        (messages.get_assigned_division(self.profile.unit))
+            .or(self.certified_division.as_deref())
+            .filter(|division| !division.is_empty())
+    }
+
     /// Returns the number to show, which never decreases. After the correction of a time that was
     /// ahead, updates have none until they pass those of that time.
     pub fn get_shown_sequence(&self) -> Option<Slot> {
@@ -48,11 +65,18 @@ pub struct NodeState {
     pub authority_public_key: Option<[u8; 32]>,
     /// `None` while the node does not know GNSS time.
     pub time_base: Option<TimeBase>,
+    pub time_bound: Option<TimeBound>,
     /// Indexed by unit.
     pub units: Vec<Option<UnitState>>,
     /// Each unit's latest position under a retired key, while it is later than the unit's entry.
     pub retired_key_reports: BTreeMap<UnitId, PictureEntry>,
     pub tracks: Tracks,
+    pub adsb: AdsbTable,
+    /// Those of other units.
+    pub traffic_reports: TrafficReports,
+    pub messages: MessageBoard,
+    pub health_reports: HealthReports,
+    pub vehicle_battery: BatteryMonitor,
     pub marked_keys: Vec<KeyId>,
     /// The epoch of the newest key of each unit whose first key was replaced.
     pub newest_epochs: BTreeMap<UnitId, u16>,
@@ -67,6 +91,7 @@ pub struct NodeState {
     pub position_source: Option<SourceHealth>,
     /// The name and health of each output that leads to one device.
     pub outputs: Vec<(String, LinkHealth)>,
+    pub history_fill: Option<FillStatus>,
     pub sent_airtime_fraction: f64,
     pub heard_airtime_fraction: f64,
     pub broadcast_repeater: Option<BroadcastRepeater>,
@@ -84,9 +109,15 @@ impl NodeState {
             slot_ms,
             authority_public_key: None,
             time_base: None,
+            time_bound: None,
             units: Vec::new(),
             retired_key_reports: BTreeMap::new(),
             tracks: Tracks::default(),
+            adsb: AdsbTable::default(),
+            traffic_reports: TrafficReports::default(),
+            messages: MessageBoard::default(),
+            health_reports: BTreeMap::new(),
+            vehicle_battery: BatteryMonitor::default(),
             marked_keys: Vec::new(),
             newest_epochs: BTreeMap::new(),
             revoked_epochs: BTreeMap::new(),
@@ -95,6 +126,7 @@ impl NodeState {
             status: ProtocolStatus::default(),
             position_source: None,
             outputs: Vec::new(),
+            history_fill: None,
             sent_airtime_fraction: 0.0,
             heard_airtime_fraction: 0.0,
             broadcast_repeater: None,
@@ -106,6 +138,31 @@ impl NodeState {
 
     pub fn get_gnss_time_ms(&self, now: Monotonic) -> Option<UnixMs> {
         self.time_base.map(|time_base| time_base.to_unix_ms(now))
+    }
+
+    pub fn get_division(&self, unit: UnitId) -> Option<&str> {
+        (self.units.get(unit.to_index())?.as_ref()?).get_division(&self.messages)
+    }
+
+    /// Returns an empty text for an unknown unit.
+    pub fn get_callsign(&self, unit: UnitId) -> &str {
+        let state = self.units.get(unit.to_index()).and_then(Option::as_ref);
+        state.map_or("", |state| &state.profile.callsign)
+    }
+
+    pub fn has_command_role(&self, unit: UnitId) -> bool {
+        matches!(self.units.get(unit.to_index()), Some(Some(state)) if state.role == Some(UnitRole::Command))
+    }
+
+    /// Returns the most by which `get_gnss_time_ms` is behind the true time.
+    pub fn compute_time_uncertainty_ms(&self) -> u64 {
+        (self.time_bound.zip(self.time_base))
+            .map_or(0, |(bound, base)| bound.compute_uncertainty_ms(base))
+    }
+
+    pub fn get_time_origin(&self) -> Option<TimeOrigin> {
+        let origin = (self.time_bound).map_or(TimeOrigin::Receiver, |bound| bound.origin);
+        self.time_base.and(Some(origin))
     }
 
     /// Returns the trust in the shown update's key, or in the newest key if no update is shown.
@@ -166,18 +223,33 @@ impl NodeState {
                     self.units.resize(index + 1, None);
                 }
                 let stored_sequence = self.stored_max_sequences.remove(&profile.unit).unwrap_or(0);
-                let (entry, max_sequence) = (self.units[index].take())
-                    .map_or((None, stored_sequence), |unit| {
-                        (unit.entry, unit.max_sequence)
-                    });
-                self.units[index] = Some(UnitState {
-                    profile: Arc::new(profile.clone()),
-                    entry,
-                    max_sequence,
+                let profile = Arc::new(profile.clone());
+                let unit = self.units[index].get_or_insert_with(|| UnitState {
+                    profile: profile.clone(),
+                    entry: None,
+                    max_sequence: stored_sequence,
+                    age_offset_ms: 0,
+                    role: None,
+                    certified_division: None,
                 });
+                unit.profile = profile;
+            }
+            FeedEvent::TimeBoundSet(bound) => self.time_bound = Some(*bound),
+            FeedEvent::AgeOffsetSet { unit, offset_ms } => {
+                if let Some(Some(unit)) = self.units.get_mut(unit.to_index()) {
+                    unit.age_offset_ms = *offset_ms;
+                    if let Some(entry) = &mut unit.entry {
+                        entry.age_offset_ms = *offset_ms;
+                    }
+                }
+                self.check_stored_slot(*unit);
             }
             FeedEvent::Shown(entry) | FeedEvent::Restored(entry) => {
                 if let Some(Some(unit)) = self.units.get_mut(entry.key.unit.to_index()) {
+                    let entry = &PictureEntry {
+                        age_offset_ms: unit.age_offset_ms,
+                        ..*entry
+                    };
                     let is_first = unit.entry.replace(*entry).is_none();
                     if matches!(event, FeedEvent::Shown(_)) {
                         unit.max_sequence = unit.max_sequence.max(entry.sequence);
@@ -197,6 +269,34 @@ impl NodeState {
                         self.check_stored_slot(entry.key.unit);
                     }
                 }
+            }
+            FeedEvent::Certified {
+                unit,
+                role,
+                division,
+            } => {
+                if let Some(Some(state)) = self.units.get_mut(unit.to_index()) {
+                    state.role = *role;
+                    state.certified_division = division.as_deref().map(Arc::from);
+                }
+            }
+            FeedEvent::MessageShown(shown) => match &shown.message {
+                Message {
+                    key,
+                    time_ms,
+                    body: MessageBody::Traffic(tracks),
+                    ..
+                } => match time_ms {
+                    Some(time_ms) if shown.trust == Trust::Trusted && key.unit != self.own_unit => {
+                        (self.traffic_reports).set_report(key.unit, *time_ms, tracks.clone());
+                    }
+                    _ => self.traffic_reports.remove_report(key.unit),
+                },
+                _ => self.messages.insert_message(shown),
+            },
+            FeedEvent::MessageRemoved(id) => self.messages.remove_message(*id),
+            FeedEvent::HealthReported(report) => {
+                (self.health_reports).insert(report.key.unit, report.clone().into());
             }
             FeedEvent::RetiredKeyReport(report) => self.add_retired_key_report(report),
             FeedEvent::KeyReplaced(key) => raise_epoch(&mut self.newest_epochs, key),
@@ -228,7 +328,8 @@ impl NodeState {
             && let Some(Some(state)) = self.units.get_mut(unit.to_index())
             && let Some(entry) = &mut state.entry
         {
-            let last_ms = boot_ms.saturating_add(BOOT_TIME_MARGIN_MS).max(0) as u64;
+            let last_ms = (boot_ms.saturating_add(BOOT_TIME_MARGIN_MS).max(0) as u64)
+                .saturating_add(entry.age_offset_ms);
             // The earlier boot accepted updates one slot ahead of its time.
             let is_future = stored.sequence > last_ms / u64::from(self.slot_ms) + 1;
             entry.sequence = if is_future {

@@ -112,8 +112,10 @@ pub(crate) fn check_own_key(
 /// Refuses a node that is outvoted, or hears only units with another time. A node that keeps the
 /// mesh's time against its receiver spreads records as usual.
 pub(crate) fn check_own_time(status: &ProtocolStatus) -> Result<(), String> {
-    let is_refused =
-        status.signing == SigningState::WaitingForTime || status.heard_relay_count == 0;
+    let is_refused = matches!(
+        status.signing,
+        SigningState::WaitingForTime | SigningState::Viewer
+    ) || status.heard_relay_count == 0;
     if status.has_peer_time_conflict && is_refused {
         return Err(
             "this node's time differs from its neighbours', so they ignore it; submit the file to another node".to_owned(),

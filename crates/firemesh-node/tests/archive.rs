@@ -11,7 +11,10 @@ const SEGMENT_BYTES: usize = 256 << 10;
 
 fn open_archive(path: &Path, max_disk_mib: u32) -> (StateDirectory, Arc<Archive>) {
     let mut directory = StateDirectory::open(path, None).unwrap().directory;
-    let archive = directory.open_archive(HistoryConfig { max_disk_mib });
+    let archive = directory.open_archive(HistoryConfig {
+        max_disk_mib,
+        ..HistoryConfig::default()
+    });
     (directory, archive)
 }
 

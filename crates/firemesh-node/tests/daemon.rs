@@ -29,8 +29,8 @@ impl Protocol for ScriptedProtocol {
     fn handle_input(&mut self, _: Monotonic, input: Input<'_>, _: &mut Vec<Output>) {
         let _ = self.inputs.send(match input {
             Input::Identity(identity) => format!("Identity({})", identity.certificate.key.epoch),
-            // It is periodic, and no test causes it.
-            Input::HostClock { .. } => return,
+            // They are measurements, and no test causes them.
+            Input::HostClock { .. } | Input::Health(_) | Input::ReceiveLag(..) => return,
             input => format!("{input:?}"),
         });
     }

@@ -5,7 +5,6 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use firemesh_interop::cot::PingCounter;
 use firemesh_node::alerts::AlertEvaluator;
 use firemesh_node::handle::NodeHandle;
 use firemesh_node::output::{self, OutputConfig};
@@ -56,18 +55,6 @@ fn closed_clients_free_their_slots_and_each_ping_is_answered() {
     while !exchange_pings(&mut connect(), 1) {
         assert!(Instant::now() < deadline, "no slot is freed");
         thread::sleep(Duration::from_millis(100));
-    }
-}
-
-#[test]
-fn ping_counts_once_wherever_reads_divide_it() {
-    for read_length in 1..=PING.len() {
-        let (mut counter, stream) = (PingCounter::default(), PING.repeat(3));
-        let reads = stream.as_bytes().chunks(read_length);
-        assert_eq!(
-            reads.map(|bytes| counter.count_pings(bytes)).sum::<usize>(),
-            3
-        );
     }
 }
 

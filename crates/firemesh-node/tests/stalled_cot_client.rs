@@ -66,6 +66,7 @@ fn start_moving_fleet() -> NodeHandle {
                     trust: Trust::Trusted,
                     suspicion: None,
                     is_from_before_restart: false,
+                    age_offset_ms: 0,
                 };
                 writer.update_state(|state| state.apply_event(&FeedEvent::Shown(entry)));
             }

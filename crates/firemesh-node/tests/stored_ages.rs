@@ -22,6 +22,7 @@ const ENTRY: PictureEntry = PictureEntry {
     trust: Trust::Trusted,
     suspicion: None,
     is_from_before_restart: true,
+    age_offset_ms: 0,
 };
 
 fn enroll_unit(state: &mut NodeState) {

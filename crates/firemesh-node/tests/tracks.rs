@@ -33,6 +33,7 @@ fn show_fix(state: &mut NodeState, time_ms: UnixMs) {
         trust: Trust::Trusted,
         suspicion: None,
         is_from_before_restart: false,
+        age_offset_ms: 0,
     }));
 }
 

@@ -2,6 +2,7 @@
 //!
 //! - `v1`: node 0 after a 28 s run of six units, in which unit 4 equivocated and unit 5 was killed.
 //! - `v1-silent` and `v1-conflict`: the first 36 s and 29 s of the two scenarios in `archive/tests/upgrade.rs`.
+//! - `95abf6d-shifted`, of version 2: node 0 of three, whose receivers were 600 s ahead until unit 2 had fallen silent.
 //! - `v1-half-aggregate`: node 0 of six under `half-aggregate`, after unit 3 equivocated.
 
 use std::ops::Range;
@@ -58,6 +59,8 @@ impl Node {
             fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
         }
         let mut state = StateDirectory::open(copy.path(), None).unwrap();
+        let authority_public_key = read_roster(fixture).incident.authority_public_key;
+        state.stored.picture = state.directory.open_picture(&authority_public_key, 0).1;
         change_state(&mut state.stored);
         let identity_file = fs::read(unit_directory.join("identity.key")).unwrap();
         let identity = Identity::decode(&identity_file).unwrap();
@@ -336,11 +339,32 @@ fn stored_history_holds_verifiable_updates_of_every_other_running_unit() {
     let segment = fs::read(Path::new(FIXTURES).join("v1/state/history-3598785519")).unwrap();
     let feed = boot_from_fixture(|stored| stored.heads = segment);
     for unit in (1..=3).map(UnitId) {
-        assert!(is_shown(&feed, unit), "unit {unit}");
-        assert!(!is_shown(
-            &boot_from_fixture(|stored| stored.heads.clear()),
-            unit
-        ));
+        // A stored update is never shown as new, although this boot precedes the segment's end.
+        let flags = list_restart_flags(&feed, unit);
+        assert!(!flags.is_empty() && !flags.contains(&false), "unit {unit}");
+        let other_feed = boot_from_fixture(|stored| stored.heads.clear());
+        assert!(list_restart_flags(&other_feed, unit).is_empty());
+    }
+}
+
+#[test]
+fn shift_of_the_previous_release_becomes_an_age_offset() {
+    let (unit, boot_slot) = (UnitId(2), 3_599_155_220);
+    // The first has only the entry and the time record, and the second only the head.
+    let changes: [fn(&mut StoredState); 2] = [
+        |stored| {
+            // The record's version, length and checksum precede its body.
+            let body_length = usize::from(stored.heads[1]);
+            stored.heads.truncate(9 + body_length);
+        },
+        |stored| stored.picture.clear(),
+    ];
+    for change_state in changes {
+        let mut node = Node::boot("95abf6d-shifted", "", boot_slot, change_state);
+        run_nodes(slice::from_mut(&mut node), boot_slot..boot_slot + 20);
+        let offset_ms = 600_000;
+        assert!((node.feed).contains(&FeedEvent::AgeOffsetSet { unit, offset_ms }));
+        assert_eq!(list_restart_flags(&node.feed, unit), [true]);
     }
 }
 
@@ -368,11 +392,6 @@ fn every_stored_bundle_of_either_scheme_decodes_and_verifies() {
             "{fixture}"
         );
     }
-}
-
-fn is_shown(feed: &[FeedEvent], unit: UnitId) -> bool {
-    feed.iter()
-        .any(|event| matches!(event, FeedEvent::Shown(entry) if entry.key.unit == unit))
 }
 
 /// Returns `is_from_before_restart` for each entry of `unit` that the node served.

@@ -86,7 +86,9 @@ export class AlertList {
       const { top, bottom } = entry.row.getBoundingClientRect();
       if (top >= view.top && bottom <= view.bottom) entry.isUnseen = false;
     }
-    showAlertNotice(openEntries.filter((entry) => entry.isUnseen).map(({ alert }) => alert));
+    const unseenAlerts = openEntries.filter((entry) => entry.isUnseen).map(({ alert }) => alert);
+    // An emergency has its own bar.
+    showAlertNotice(unseenAlerts.filter(({ kind }) => kind !== "emergency"));
   }
 
   /**
@@ -136,9 +138,11 @@ export class AlertList {
     const newEntries = this.#currentEntries.filter((entry) => isListInView && entry.pinnedUntilMs === Infinity);
     for (const entry of newEntries) entry.pinnedUntilMs = nowMs + PIN_DURATION_MS;
     // A stream of new alerts must not keep this one out of view.
-    const firstDanger = openEntries.find(({ alert }) => getAlertTone(alert) === "danger");
-    const getRank = (/** @type {Entry} */ entry) =>
-      entry.isAcknowledged ? 2 : entry === firstDanger || nowMs < entry.pinnedUntilMs ? 0 : 1;
+    const firstDanger = openEntries.find(({ alert }) => getAlertTone(alert) === "danger" && alert.kind !== "emergency");
+    const getRank = (/** @type {Entry} */ entry) => {
+      if (entry.alert.kind === "emergency") return -1;
+      return entry.isAcknowledged ? 2 : entry === firstDanger || nowMs < entry.pinnedUntilMs ? 0 : 1;
+    };
     const entries = [...this.#currentEntries].sort((first, second) => getRank(first) - getRank(second));
     this.#entries = new Map(entries.map((entry) => [entry.alert.id, entry]));
     this.#attachRows();
@@ -221,6 +225,8 @@ function showRow({ alert, row, isAcknowledged, hasEnded }, isReportComplete) {
   setText(text.children[0], [getAlertTitle(alert), state].filter(Boolean).join(" · "));
   setText(text.children[1], hasEnded ? alert.callsigns.join(" and ") : summarizeAlert(alert));
   checkMark.ariaPressed = String(isAcknowledged);
+  // Only a signed message acknowledges an emergency, and nothing moves it down the list.
+  checkMark.toggleAttribute("hidden", alert.kind === "emergency");
   row.classList.toggle("quiet", state !== "");
   row.classList.toggle("ended", hasEnded);
   setTone(row, getAlertTone(alert));

@@ -1,6 +1,6 @@
 // An alert as text, for the alert list, the roll call and the unit's card.
 
-import { formatAge, formatBearing, formatDistance } from "./format.js";
+import { formatAdsbName, formatAge, formatBearing, formatDistance } from "./format.js";
 
 /** @import { Alert, AlertReport } from "./api.js" */
 
@@ -10,7 +10,11 @@ const FRESH_AGE_MS = 5000;
 const MAX_PRESENT_AGE_S = 3;
 
 const TITLES = {
+  emergency: "Emergency",
+  aircraft_conflict: "Aircraft conflict",
   inside_burned_ground: "Inside burned ground",
+  inside_drop_zone: "Inside drop zone",
+  inside_no_fly_zone: "Inside no-fly zone",
   drone_conflict: "Drone conflict",
   untrusted: "Untrusted",
   overdue: "Overdue",
@@ -68,7 +72,11 @@ export function summarizeAlert(alert) {
  * @param {Alert} alert
  */
 export function describeAlert(alert) {
-  return [describeMeasurements(alert), ...listCaveats(alert)].filter(Boolean).join(" · ").replace(/(\d) /g, "$1\u00a0");
+  const details = [describeMeasurements(alert), ...listCaveats(alert)].filter(Boolean).join(" · ");
+  const aircraft = alert.adsb_aircraft && formatAdsbName(alert.adsb_aircraft, alert.adsb_aircraft.reporter);
+  return [alert.emergency?.text, alert.zone?.name, aircraft, details.replace(/(\d) /g, "$1\u00a0")]
+    .filter(Boolean)
+    .join(" · ");
 }
 
 /** @param {Alert} alert */

@@ -3,7 +3,10 @@
 import { loadValue, storeValue } from "./storage.js";
 
 /** @typedef {"live" | "suspect" | "stale" | "no_fix" | "not_heard" | "untrusted" | "revoked" | "replaced"} Condition */
-/** @typedef {"crew" | "drone"} Kind */
+/** @typedef {"crew" | "drone" | "aircraft" | "repeater" | "viewer"} Kind */
+/** @typedef {"on_duty" | "landed" | "off_shift" | "released"} Duty */
+/** @typedef {"trusted" | "untrusted" | "revoked" | "replaced"} Trust */
+/** @typedef {{unit_id: number, callsign: string, trust: Trust, time: string | null}} Signature */
 /** @typedef {{latitude_deg: number, longitude_deg: number}} Position */
 
 /**
@@ -16,6 +19,11 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {number | null} sequence
  * @property {number | null} last_heard_ms
  * @property {boolean} [is_waiting_for_first_fix]
+ * @property {Duty} duty
+ * @property {Signature | null} duty_set_by
+ * @property {string | null} division
+ * @property {string | null} name
+ * @property {"command" | null} role
  */
 
 /**
@@ -55,16 +63,19 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {string} id
  * @property {string} occurrence_id
  * @property {number} escalation_count
- * @property {"inside_burned_ground" | "drone_conflict" | "untrusted" | "overdue" | "near_burned_ground"} kind
+ * @property {"emergency" | "inside_burned_ground" | "inside_drop_zone" | "aircraft_conflict" | "inside_no_fly_zone" | "drone_conflict" | "untrusted" | "overdue" | "near_burned_ground"} kind
  * @property {number[]} unit_ids
  * @property {string[]} callsigns
  * @property {boolean} is_clearing
- * @property {"trusted" | "untrusted" | "revoked" | "replaced"} trust
+ * @property {Trust} trust
  * @property {boolean} is_from_before_restart
  * @property {boolean} is_from_retired_key_report
  * @property {number | null} position_age_ms
  * @property {number | null} latitude_deg
  * @property {number | null} longitude_deg
+ * @property {{text: string}} [emergency]
+ * @property {AdsbName & {reporter: string | null}} [adsb_aircraft]
+ * @property {{name: string}} [zone]
  * @property {number} [time_to_closest_s]
  * @property {number} [horizontal_m]
  * @property {number | null} [vertical_m]
@@ -91,6 +102,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {number | null} frame_loss
  * @property {number} fixes_per_signature
  * @property {boolean} is_congested
+ * @property {{far_interval_ms: number, unit_count: number, forwarder_count: number} | null} thinning
  * @property {boolean} has_time_conflict
  * @property {boolean} has_unreadable_traffic
  * @property {boolean} is_unheard
@@ -101,6 +113,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {Record<string, number>} dropped_frames
  * @property {number} sent_airtime_fraction
  * @property {number} heard_airtime_fraction
+ * @property {{hubs: {address: string, problem: string | null}[], peers: object[]} | null} [backhaul]
  */
 
 /**
@@ -108,6 +121,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {string} version
  * @property {number} id
  * @property {string | null} time
+ * @property {"receiver" | "neighbours" | null} time_source
  * @property {string | null} callsign
  * @property {PositionSource | null} position_source
  * @property {{name: string, problem: string | null}[]} outputs
@@ -118,17 +132,70 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {string | null} perimeter_error
  */
 
+/** @typedef {{address: string, callsign: string | null}} AdsbName */
+/** @typedef {Pick<FixFields, "altitude_hae_m" | "velocity_north_mps" | "velocity_east_mps">} AdsbMotion */
+/** @typedef {AdsbName & Position & AdsbMotion & {age_ms: number, altitude_error_m: number, reported_by: number}} AdsbAircraft */
+
+/** @typedef {{id: string, signed_by: Signature, text: string}} Message */
+/** @typedef {Message & {cancelled_by: Signature | null, acknowledged_by: Signature[]}} Emergency */
+/** @typedef {Message & {received_by: Signature[], acknowledged_by: Signature[]}} TextMessage */
+
+/**
+ * @typedef {object} OrderFields
+ * @property {string | null} supersedes
+ * @property {string | null} superseded_by
+ * @property {number[]} not_received
+ * @property {number[]} received
+ * @property {number[]} acknowledged
+ */
+
+/** @typedef {Message & OrderFields} Order */
+
+/**
+ * @typedef {object} Messages
+ * @property {number} own_id
+ * @property {boolean} has_command_role
+ * @property {Emergency[]} emergencies
+ * @property {Order[]} orders
+ * @property {TextMessage[]} texts
+ */
+
+/** @typedef {"safety_zone" | "escape_route" | "drop_zone" | "no_fly_zone" | "spot_fire"} ZoneKind */
+
+/**
+ * @typedef {object} ZoneProperties
+ * @property {ZoneKind} kind
+ * @property {string} name
+ * @property {string} label
+ * @property {number | null} radius_m
+ * @property {string | null} expiry_time
+ * @property {Signature} signed_by
+ * @property {Signature | null} withdrawn_by
+ * @property {boolean | null} is_inside
+ * @property {number | null} distance_m
+ * @property {number | null} bearing_deg
+ */
+
+/** @typedef {{type: "Point" | "LineString" | "Polygon", coordinates: any[]}} ZoneGeometry */
+/** @typedef {{id: string, geometry: ZoneGeometry, properties: ZoneProperties}} Zone */
+/** @typedef {{unit_id: number, features: Zone[], withdrawn: Zone[]}} Zones Distances are from the unit, nearest first. */
+
 /** @typedef {{features: {geometry: {coordinates: [number, number][][]}}[]}} PerimeterFeatures */
 /** @typedef {{sequence: number, time: string | null, position: Position | null}} ProofUpdate */
 /** @typedef {{key_epoch: number, updates: ProofUpdate[]}} ProofDescription */
 
 const REQUEST_TIMEOUT_MS = 5000;
+/** The node waits up to 20 s for its disk. */
+const POST_TIMEOUT_MS = 25_000;
 const TOKEN_STORAGE_KEY = "firemesh-token";
 
 export class ApiError extends Error {
-  /** @param {number} status */
-  constructor(status) {
-    super(`the node answered with HTTP status ${status}`);
+  /**
+   * @param {number} status
+   * @param {string | undefined} cause
+   */
+  constructor(status, cause) {
+    super(cause ?? `the node answered with HTTP status ${status}`);
     this.status = status;
   }
 }
@@ -142,15 +209,36 @@ export function hasToken() {
   return loadValue("sessionStorage", TOKEN_STORAGE_KEY) !== null;
 }
 
-/** @param {string} path */
-export async function fetchResponse(path) {
+/**
+ * @param {string} path
+ * @param {object} [body] Makes the request a POST.
+ */
+export async function fetchResponse(path, body) {
   const token = loadValue("sessionStorage", TOKEN_STORAGE_KEY);
   const response = await fetch(`v1/${path}`, {
-    headers: token === null ? {} : { authorization: `Bearer ${token}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    method: body ? "POST" : "GET",
+    headers: {
+      ...(token !== null && { authorization: `Bearer ${token}` }),
+      ...(body && { "content-type": "application/json" }),
+    },
+    body: JSON.stringify(body),
+    signal: AbortSignal.timeout(body ? POST_TIMEOUT_MS : REQUEST_TIMEOUT_MS),
   });
-  if (!response.ok) throw new ApiError(response.status);
+  if (!response.ok) throw new ApiError(response.status, (await response.json().catch(() => null))?.error);
   return response;
+}
+
+/**
+ * Resolves once the node has stored the message.
+ * @type {(path: string, body: object) => Promise<unknown>}
+ */
+export async function postJson(path, body) {
+  return (await fetchResponse(path, body)).json();
+}
+
+/** @param {unknown} error */
+export function describeFailure(error) {
+  return `Not confirmed: ${error instanceof ApiError ? error.message : "the node does not answer"}.`;
 }
 
 /** @param {string} path */

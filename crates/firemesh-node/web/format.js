@@ -1,6 +1,6 @@
 // Numbers as text.
 
-/** @import { Position } from "./api.js" */
+/** @import { AdsbName, Position, Signature } from "./api.js" */
 
 export const NO_VALUE = "–";
 const COMPASS_POINTS = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
@@ -51,6 +51,34 @@ export function formatBearing(bearingDeg) {
 /** @param {string | null} time RFC 3339, in UTC. */
 export function formatClockTime(time) {
   return time ? `${time.slice(11, 19)} UTC` : "an unknown time";
+}
+
+/**
+ * A roster may have "A" or "Div A".
+ * @param {string} division
+ */
+export function formatDivision(division) {
+  return /^div(ision)?\b/i.test(division) ? division : `Division ${division}`;
+}
+
+/** @type {(aircraft: AdsbName, reporter: string | null | undefined) => string} */
+export function formatAdsbName({ address, callsign }, reporter) {
+  return `${callsign ?? address} (ADS-B${reporter ? ` via ${reporter}` : ""}, unverified)`;
+}
+
+/** @param {Signature} signature */
+export function formatSigner({ callsign, trust }) {
+  return trust === "trusted" ? callsign : `${callsign} (key ${trust})`;
+}
+
+/**
+ * Says who signed and when, with the date unless it is that of `now`.
+ * @type {(signature: Signature, now: string | null) => string}
+ */
+export function describeSignature(signature, now) {
+  const date = signature.time?.slice(0, 10);
+  const dateText = date && date !== now?.slice(0, 10) ? ` on ${date}` : "";
+  return `${formatSigner(signature)}${dateText} at ${formatClockTime(signature.time).replace(" UTC", "\u00a0UTC")}`;
 }
 
 /**

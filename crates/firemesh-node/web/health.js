@@ -3,7 +3,7 @@
 import { getElement, setFields, setText, setTone } from "./dom.js";
 import { NO_VALUE, formatAge, formatClockTime, formatName, formatPercent } from "./format.js";
 
-/** @import { Status } from "./api.js" */
+/** @import { MeshHealth, Status } from "./api.js" */
 /** @import { Field } from "./dom.js" */
 /** @import { Snapshot, Tone, Unit } from "./model.js" */
 /** @typedef {[title: string, text: string, tone: Tone]} Banner */
@@ -27,7 +27,8 @@ const SIGNING_DELAYS = {
 /** @type {(snapshot: Snapshot, units: Map<number, Unit>, isConnected: boolean) => void} */
 export function showHealth({ status, getElapsedMs }, units, isConnected) {
   const { mesh, position_source: source } = status;
-  const liveCount = [...units.values()].filter((unit) => unit.condition === "live").length;
+  const expectedUnits = [...units.values()].filter((unit) => unit.data.kind !== "viewer" && !unit.isStoodDown);
+  const liveCount = expectedUnits.filter((unit) => unit.condition === "live").length;
   const relay = mesh.is_relay ? "This node" : (mesh.primary_relay_callsign ?? "None");
   const formatPercentile = (/** @type {"p50" | "p99" | "max"} */ name) =>
     status.age_ms ? formatAge(status.age_ms[name]) : NO_VALUE;
@@ -45,7 +46,7 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
 
   setText(getElement("node-name"), `as seen by ${status.callsign ?? "this node"}`);
   showFields("summary", [
-    ["Live units", `${liveCount} of ${units.size}`, liveCount < units.size && "caution"],
+    ["Live units", `${liveCount} of ${expectedUnits.length}`, liveCount < expectedUnits.length && "caution"],
     ["Median age", formatPercentile("p50")],
     frameLoss,
     ["Relay", relay],
@@ -53,7 +54,7 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
     ["GNSS time", status.time ? formatClockTime(status.time) : "Unknown", !status.time && "danger"],
   ]);
   showFields("health-fields", [
-    ["Own updates", formatName(mesh.signing), mesh.signing !== "signing" && "danger"],
+    ["Own updates", formatName(mesh.signing), !isSigningAsExpected(mesh) && "danger"],
     [
       "Position source",
       source ? `${source.name}: ${formatName(source.state).toLowerCase()}` : "None",
@@ -62,6 +63,12 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
     ...[...(source ? [source] : []), ...status.outputs]
       .filter((device) => device.problem)
       .map((device) => /** @type {Field} */ (["Device problem", `${device.name}: ${device.problem}`, "danger"])),
+    [
+      "Time source",
+      status.time_source ? formatName(status.time_source) : "None",
+      status.time_source !== "receiver" && "caution",
+    ],
+    ...listBackhaulFields(mesh),
     ["Relay", relay],
     ["Relays heard", String(mesh.heard_relay_count)],
     frameLoss,
@@ -90,6 +97,23 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
     getElement("perimeter-note"),
     perimeter ? `${perimeter.name} perimeter, version ${perimeter.version}, ${mappedText}` : "No perimeter",
   );
+}
+
+/** @param {MeshHealth} mesh */
+function isSigningAsExpected({ signing }) {
+  return signing === "signing" || signing === "viewer";
+}
+
+/** @type {(mesh: MeshHealth) => Field[]} */
+function listBackhaulFields({ backhaul }) {
+  if (!backhaul) return [];
+  /** @type {Field[]} */
+  const hubs = backhaul.hubs.map(({ address, problem }) => [
+    "Hub",
+    `${address}: ${problem ?? "connected"}`,
+    !!problem && "caution",
+  ]);
+  return [["Backhaul peers", String(backhaul.peers.length)], ...hubs];
 }
 
 /** @type {(snapshot: Snapshot | null, isConnected: boolean) => void} */
@@ -122,7 +146,7 @@ function findFault({ time, mesh, perimeter_error, position_source }) {
   if (radioCause) return ["Radio problem", radioCause, "danger"];
   if (perimeter_error) return ["No perimeter", `The node ${perimeter_error}.`, "danger"];
   // A node without a position source only listens.
-  if (mesh.signing !== "signing" && position_source) {
+  if (!isSigningAsExpected(mesh) && position_source) {
     const cause = SIGNING_DELAYS[mesh.signing] ?? "permission to sign";
     return [
       "This unit is not reporting",
@@ -130,10 +154,18 @@ function findFault({ time, mesh, perimeter_error, position_source }) {
       "danger",
     ];
   }
+  const hubs = mesh.backhaul?.hubs ?? [];
+  if (hubs.length > 0 && hubs.every((hub) => hub.problem))
+    return ["No backhaul", `Other nets are not updated. ${hubs[0].address}: ${hubs[0].problem}.`, "danger"];
   if (mesh.has_time_conflict)
     return ["Time conflict", "The receiver's time contradicts the node's. Ages may be wrong.", "caution"];
   if (mesh.has_unsaved_state)
     return ["Disk full or failed", "A restart would lose recent marks, key changes and perimeters.", "caution"];
+  if (mesh.thinning) {
+    const { far_interval_ms, unit_count, forwarder_count } = mesh.thinning;
+    const cause = `${unit_count} units and ${forwarder_count} relays exceed the channel.`;
+    return ["Mesh thinning", `${cause} Units over 1.5 km away update every ${far_interval_ms / 1000} s.`, "caution"];
+  }
   if (mesh.is_congested) return ["Channel congested", "Distant units are updated less often.", "caution"];
   return null;
 }

@@ -46,7 +46,7 @@ export function drawLabels(context, viewport, markers, coveredAreas) {
 
     const { unit } = marker;
     const { label, tone } = CONDITIONS[unit.condition];
-    const name = unit.data.callsign + (unit.shape === "own" ? " (this unit) " : " ");
+    const name = unit.label + (unit.shape === "own" ? " (this unit) " : " ");
     const detail = (tone ? `${label.toUpperCase()} ` : "") + formatAge(unit.ageMs);
     context.font = isImportant ? `600 ${LABEL_FONT}` : LABEL_FONT;
     const nameWidth = context.measureText(name).width + 2;

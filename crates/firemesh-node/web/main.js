@@ -4,9 +4,11 @@ import { AlertList } from "./alert-list.js";
 import { ApiError, fetchJson, hasToken, setToken } from "./api.js";
 import { Basemap } from "./basemap.js";
 import { createElement, getElement, setText } from "./dom.js";
+import { FleetLayer } from "./fleet-layer.js";
 import { formatDistance, formatName } from "./format.js";
 import { attachGestures } from "./gestures.js";
 import { showBanner, showHealth } from "./health.js";
+import { MessagePanels } from "./message-panels.js";
 import { CONDITIONS, computeReport, computeUnits, fetchSnapshot } from "./model.js";
 import { createMarkers, createPerimeter, drawScene, roundToStep } from "./renderer.js";
 import { RollCall } from "./roll-call.js";
@@ -15,9 +17,11 @@ import { clearThemeCache, showSymbol } from "./symbols.js";
 import { attachTabs } from "./tabs.js";
 import { UnitCard } from "./unit-card.js";
 import { Viewport } from "./viewport.js";
+import { ZoneEditor } from "./zone-editor.js";
+import { ZonePanel } from "./zone-panel.js";
 
-/** @import { Condition, Status } from "./api.js" */
-/** @import { Snapshot } from "./model.js" */
+/** @import { Status } from "./api.js" */
+/** @import { Condition, Snapshot } from "./model.js" */
 /** @import { Scene } from "./renderer.js" */
 /** @import { Shape } from "./symbols.js" */
 /** @import { Point } from "./viewport.js" */
@@ -39,9 +43,24 @@ const viewport = new Viewport();
 const unitCard = new UnitCard(updateDisplay, showPoints);
 const rollCall = new RollCall((id) => focusUnits([id]));
 const alertList = new AlertList(focusUnits, updateDisplay);
+const messagePanels = new MessagePanels(focusUnits, updateDisplay);
+const zoneEditor = new ZoneEditor(() => setViewTarget(null));
+const zonePanel = new ZonePanel(zoneEditor, showPoints);
+const fleetLayer = new FleetLayer(updateDisplay);
 
 /** @type {Scene} */
-const scene = { units: new Map(), alerts: [], coveredAreas: [], perimeter: null, basemap: null, selection: null };
+const scene = {
+  units: new Map(),
+  alerts: [],
+  aircraft: [],
+  zones: [],
+  draftPoints: zoneEditor.points,
+  coverageMarks: new Map(),
+  coveredAreas: [],
+  perimeter: null,
+  basemap: null,
+  selection: null,
+};
 /** @type {Snapshot | null} */
 let snapshot = null;
 let hasRequestFailed = false;
@@ -49,6 +68,8 @@ let hasLoadedBasemap = false;
 let loadedPerimeterKey = "";
 /** @type {"incident" | "selection" | null} What the map keeps in view until the user moves it. */
 let viewTarget = "incident";
+/** Whether the followed unit's later report stays in view too. It ends when the user chooses a scale. */
+let isReportFollowed = false;
 let isDrawPending = false;
 let expiryTimer = 0;
 
@@ -63,7 +84,7 @@ async function pollNode() {
   for (;;) {
     const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
     try {
-      snapshot = await fetchSnapshot();
+      snapshot = await fetchSnapshot(unitCard.selection?.id);
       hasRequestFailed = false;
       loginDialog.close();
       await loadLayers(snapshot.status);
@@ -97,14 +118,20 @@ function updateDisplay() {
   expiryTimer = window.setTimeout(updateDisplay, 1.5 * POLL_INTERVAL_MS);
   const isConnected = !hasRequestFailed && (snapshot?.getElapsedMs() ?? Infinity) < CONNECTION_TIMEOUT_MS;
   if (!loginDialog.open || snapshot) showBanner(snapshot, isConnected);
-  if (!snapshot) return;
+  if (!snapshot) return messagePanels.update(null, scene.units);
   const report = computeReport(snapshot);
   scene.alerts = report.alerts ?? [];
   scene.units = computeUnits(snapshot, scene.alerts, isConnected);
+  const elapsedMs = snapshot.getElapsedMs();
+  scene.aircraft = snapshot.aircraft.map((aircraft) => ({ ...aircraft, age_ms: aircraft.age_ms + elapsedMs }));
+  scene.zones = snapshot.zones.features;
   scene.selection = unitCard.selection;
+  scene.coverageMarks = fleetLayer.update();
   showHealth(snapshot, scene.units, isConnected);
+  messagePanels.update(snapshot, scene.units);
+  zonePanel.update(snapshot, scene.units);
   // The card comes first, because it can cover the alerts.
-  unitCard.update(scene.units, snapshot.status);
+  unitCard.update(scene.units, snapshot.status, snapshot.messages.has_command_role, snapshot.zones);
   alertList.update(report, isConnected);
   rollCall.update(scene.units, scene.selection?.id);
   moveViewport();
@@ -118,25 +145,27 @@ function moveViewport() {
   // The view of the whole incident would otherwise zoom with each notice.
   const notice = getElement("alert-notice").getBoundingClientRect();
   viewport.coveredHeight = viewTarget !== "incident" && notice.height > 0 ? notice.bottom - map.top : 0;
+  viewport.coveredBottomHeight = viewTarget !== "incident" ? 0 : getElement("legend").offsetHeight;
   scene.coveredAreas = [
-    ...document.querySelectorAll("#controls, #alert-notice, #unit-card, #legend, .map-notes > *"),
+    ...document.querySelectorAll("#controls, #alert-notice, #zone-editor, #unit-card, #legend, .map-notes > *"),
   ].map((element) => {
     const { x, y, width, height } = element.getBoundingClientRect();
     return new DOMRect(x - map.x, y - map.y, width, height);
   });
-  const selectedPoint = getSelectedPoint();
   if (viewTarget === "incident" && !isIncidentInView()) viewport.fitPoints(listIncidentPoints());
-  if (viewTarget === "selection" && selectedPoint) viewport.keepInView(selectedPoint);
+  const unit = getSelectedUnit();
+  if (viewTarget === "selection" && unit?.point)
+    viewport.keepInView(isReportFollowed && unit.report ? [unit.point, unit.report.point] : [unit.point]);
   getElement("unit-follow").ariaPressed = String(viewTarget === "selection");
 }
 
-function getSelectedPoint() {
-  return scene.selection && scene.units.get(scene.selection.id)?.point;
+function getSelectedUnit() {
+  return scene.selection && scene.units.get(scene.selection.id);
 }
 
 /** @param {typeof viewTarget} target */
 function setViewTarget(target) {
-  viewTarget = target;
+  [viewTarget, isReportFollowed] = [target, false];
   updateDisplay();
 }
 
@@ -175,7 +204,7 @@ function isIncidentInView() {
  * @param {number[]} ids
  */
 function focusUnits(ids) {
-  viewTarget = "selection";
+  [viewTarget, isReportFollowed] = ["selection", true];
   unitCard.selectUnit(ids[0]);
   viewport.fitPoints(
     ids.map((id) => scene.units.get(id)).flatMap((unit) => [unit?.point ?? [], unit?.report?.point ?? []].flat()),
@@ -197,7 +226,7 @@ function transformView(from, to, factor) {
 
 /** @param {Point} pixel */
 function selectNearestUnit(pixel) {
-  viewTarget = "selection";
+  [viewTarget, isReportFollowed] = ["selection", false];
   const markers = createMarkers(viewport, scene);
   const distancesPx = markers.map(({ x, y }) => Math.hypot(x - pixel.x, y - pixel.y));
   const limitPx = Math.min(Math.max(Math.min(...distancesPx) + TAP_TOLERANCE_PX, SYMBOL_CORE_RADIUS_PX), TAP_RADIUS_PX);
@@ -219,6 +248,9 @@ function applyTheme(theme) {
     ["own", "live"],
     ["crew", "live"],
     ["drone", "live"],
+    ["aircraft", "live"],
+    ["repeater", "live"],
+    ["crew", "stood_down"],
     ["crew", "stale"],
     ["crew", "no_fix"],
     ["crew", "suspect"],
@@ -230,7 +262,8 @@ function applyTheme(theme) {
       const symbol = createElement("canvas", "symbol");
       showSymbol(symbol, shape, condition);
       const shapeName = shape === "own" ? "This unit" : formatName(shape);
-      return createElement("li", "", symbol, condition === "live" ? shapeName : CONDITIONS[condition].label);
+      const conditionName = condition === "stood_down" ? "Stood down" : CONDITIONS[condition].label;
+      return createElement("li", "", symbol, condition === "live" ? shapeName : conditionName);
     }),
   );
 }
@@ -239,12 +272,14 @@ function attachControls() {
   /** @type {(id: string, listener: () => void) => void} */
   const onClick = (id, listener) => getElement(id).addEventListener("click", listener);
   const zoomBy = (/** @type {number} */ factor) => {
-    const followedPoint = viewTarget === "selection" && getSelectedPoint();
+    const followedPoint = viewTarget === "selection" && getSelectedUnit()?.point;
     const anchor = viewport.toScreen(followedPoint || viewport.center);
     viewport.transform(anchor, anchor, factor);
     setViewTarget(followedPoint ? "selection" : null);
   };
-  attachGestures(canvas, transformView, selectNearestUnit);
+  attachGestures(canvas, transformView, (pixel) =>
+    zoneEditor.isOpen ? zoneEditor.addPoint(viewport.toWorld(pixel)) : selectNearestUnit(pixel),
+  );
   onClick("zoom-in", () => zoomBy(2));
   onClick("zoom-out", () => zoomBy(0.5));
   onClick("show-own", () => snapshot && focusUnits([snapshot.picture.own_id]));

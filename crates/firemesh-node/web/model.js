@@ -1,10 +1,10 @@
 // The node's last answer, aged to the present.
 
 import { fetchJson } from "./api.js";
-import { formatName } from "./format.js";
+import { describeSignature, formatDivision, formatName } from "./format.js";
 import { toWorldPoint } from "./viewport.js";
 
-/** @import { Alert, AlertReport, Condition, Picture, Position, PositionedUnit, Status, UnitBase } from "./api.js" */
+/** @import { AdsbAircraft, Alert, AlertReport, Condition as NodeCondition, Duty, Messages, Picture, Position, PositionedUnit, Status, UnitBase, Zones } from "./api.js" */
 /** @import { Shape } from "./symbols.js" */
 /** @import { Point } from "./viewport.js" */
 
@@ -13,12 +13,18 @@ import { toWorldPoint } from "./viewport.js";
  * @property {Picture} picture
  * @property {AlertReport} report
  * @property {Status} status
+ * @property {Messages} messages
+ * @property {AdsbAircraft[]} aircraft
+ * @property {Zones} zones
  * @property {() => number} getElapsedMs The time since the request was sent.
  */
 
 /**
  * @typedef {object} Unit
  * @property {UnitBase} data
+ * @property {string} label The callsign, after the name that command has given it.
+ * @property {string} dutyText The duty state, and who set it when. It is empty if nobody has.
+ * @property {boolean} isStoodDown
  * @property {PositionedUnit | null} fix
  * @property {Point | null} point
  * @property {Shape} shape
@@ -32,7 +38,13 @@ import { toWorldPoint } from "./viewport.js";
  */
 
 /** @typedef {{position: Position, point: Point, ageMs: number | null}} RetiredKeyReport It is later than `fix`. */
+/** @typedef {NodeCondition | "stood_down"} Condition */
 /** @typedef {"danger" | "caution" | "suspect"} Tone */
+
+const CALLSIGN_COLLATOR = new Intl.Collator(undefined, { numeric: true });
+
+/** @type {Record<Duty, string>} */
+export const DUTY_LABELS = { on_duty: "On duty", landed: "Landed", off_shift: "Off shift", released: "Released" };
 
 /** @type {Record<Condition, {label: string, tone?: Tone, warning: string}>} */
 export const CONDITIONS = {
@@ -43,6 +55,7 @@ export const CONDITIONS = {
     tone: "caution",
     warning: "Heard, but without a GNSS fix. Any position is the last known one.",
   },
+  stood_down: { label: "Not reporting", warning: "Stood down and not reporting. Any position is the last known one." },
   not_heard: { label: "Never heard", tone: "caution", warning: "Enrolled, and never heard by this node." },
   suspect: { label: "Suspect", tone: "suspect", warning: "Suspect. Nothing is proved; confirm the position by voice." },
   untrusted: {
@@ -65,12 +78,15 @@ export const CONDITIONS = {
 /**
  * Polls, because the time since a request bounds the age of its answer. Nothing bounds how long
  * a pushed event waited in a buffer.
+ * @param {number} [selectedId] The unit from which the zones' distances are measured.
  * @returns {Promise<Snapshot>}
  */
-export async function fetchSnapshot() {
+export async function fetchSnapshot(selectedId) {
   const getElapsedMs = startStopwatch();
-  const [picture, report, status] = await Promise.all(["picture", "alerts", "status"].map(fetchJson));
-  return { picture, report, status, getElapsedMs };
+  const zonePath = selectedId === undefined ? "zones" : `zones?unit_id=${selectedId}`;
+  const paths = ["picture", "alerts", "status", "messages", "adsb", zonePath];
+  const [picture, report, status, messages, { aircraft }, zones] = await Promise.all(paths.map(fetchJson));
+  return { picture, report, status, messages, aircraft, zones, getElapsedMs };
 }
 
 /** Returns a function that reads the elapsed milliseconds, and never understates them. */
@@ -107,17 +123,28 @@ export function computeUnits({ picture, status, getElapsedMs }, alerts, isConnec
   const elapsedMs = getElapsedMs();
   /** @param {number | null} ageMs */
   const addElapsed = (ageMs) => (ageMs === null ? null : ageMs + elapsedMs);
+  const overdueIds = new Set(alerts.flatMap((alert) => (alert.kind === "overdue" ? alert.unit_ids : [])));
   /** @type {(data: UnitBase, fix: PositionedUnit | null) => [number, Unit]} */
   const toEntry = (data, fix) => {
     const ageMs = addElapsed(fix ? fix.age_ms : null);
     const isFresh = isConnected && ageMs !== null && ageMs <= picture.stale_after_ms;
     const hasExpired = !isFresh && (data.condition === "live" || data.condition === "suspect");
     const isHeardWithoutUpdate = data.condition === "not_heard" && data.is_waiting_for_first_fix;
-    const condition = hasExpired ? "stale" : isHeardWithoutUpdate ? "no_fix" : data.condition;
+    const ownCondition = hasExpired ? "stale" : isHeardWithoutUpdate ? "no_fix" : data.condition;
+    // The node judges whether a stand-down holds, and an overdue alert shows that it does not.
+    const isStoodDown = data.duty !== "on_duty" && data.duty_set_by?.trust === "trusted" && !overdueIds.has(data.id);
+    const condition = isStoodDown && CONDITIONS[ownCondition].tone === "caution" ? "stood_down" : ownCondition;
+    const label = data.name ? `${data.name} (${data.callsign})` : data.callsign;
+    const dutyText = data.duty_set_by
+      ? `${DUTY_LABELS[data.duty]}, by ${describeSignature(data.duty_set_by, picture.time)}`
+      : "";
     const point = fix && toWorldPoint(fix);
     const shape = data.id === picture.own_id ? "own" : data.kind;
     const lastHeardMs = addElapsed(data.last_heard_ms);
-    return [data.id, { data, fix, point, shape, condition, isFresh, alerts: [], ageMs, lastHeardMs }];
+    return [
+      data.id,
+      { data, label, dutyText, isStoodDown, fix, point, shape, condition, isFresh, alerts: [], ageMs, lastHeardMs },
+    ];
   };
   const units = new Map([
     ...picture.units.map((unit) => toEntry(unit, unit)),
@@ -146,7 +173,11 @@ export function computeUnits({ picture, status, getElapsedMs }, alerts, isConnec
  * @param {Unit} unit
  */
 export function describeUnit({ data, fix, shape, condition, isUnsigned, report }) {
-  const terms = [formatName(data.kind), CONDITIONS[condition].label];
+  const terms = [formatName(data.kind)];
+  // A viewer signs no position.
+  if (data.kind !== "viewer" || CONDITIONS[condition].tone === "danger") terms.push(CONDITIONS[condition].label);
+  if (data.role) terms.push(formatName(data.role));
+  if (data.division) terms.push(formatDivision(data.division));
   if (shape === "own") terms.unshift("This unit");
   if (fix?.is_from_before_restart) terms.push("From before the restart");
   if (report) terms.push("Later report");
@@ -154,9 +185,14 @@ export function describeUnit({ data, fix, shape, condition, isUnsigned, report }
   return terms;
 }
 
+/** @type {(first: Unit, second: Unit) => number} */
+export function compareCallsigns(first, second) {
+  return CALLSIGN_COLLATOR.compare(first.label, second.label);
+}
+
 /**
  * Returns the speed, and the course in radians clockwise from north.
- * @param {Unit} unit
+ * @param {{fix: AdsbAircraft | PositionedUnit | null}} unit
  */
 export function computeVelocity({ fix }) {
   if (!fix || fix.velocity_north_mps === null || fix.velocity_east_mps === null) return null;

@@ -1,14 +1,18 @@
 // Draws the map. Units stand where they signed that they were: nothing is extrapolated.
 
+import { drawAdsbAircraft } from "./adsb-layer.js";
 import { getAlertTone } from "./alert-text.js";
 import { getContext } from "./dom.js";
+import { drawCoverage } from "./fleet-layer.js";
 import { LABEL_FONT, drawLabels } from "./labels.js";
 import { CONDITIONS, computeVelocity } from "./model.js";
 import { SYMBOL_SIZE_PX, drawSymbol, getColor } from "./symbols.js";
 import { toPosition, toWorldPoint, wrapDistance } from "./viewport.js";
+import { drawZones } from "./zone-layer.js";
 
-/** @import { Alert, PerimeterFeatures } from "./api.js" */
+/** @import { AdsbAircraft, Alert, PerimeterFeatures, Zone } from "./api.js" */
 /** @import { Basemap } from "./basemap.js" */
+/** @import { CoverageMark } from "./fleet-layer.js" */
 /** @import { Unit } from "./model.js" */
 /** @import { Point, Viewport } from "./viewport.js" */
 
@@ -20,6 +24,10 @@ import { toPosition, toWorldPoint, wrapDistance } from "./viewport.js";
  * @typedef {object} Scene
  * @property {Map<number, Unit>} units
  * @property {Alert[]} alerts
+ * @property {AdsbAircraft[]} aircraft
+ * @property {Zone[]} zones
+ * @property {Point[]} draftPoints Of the zone that the user is drawing.
+ * @property {Map<number, CoverageMark>} coverageMarks
  * @property {DOMRect[]} coveredAreas The parts of the map under a control or a panel.
  * @property {Perimeter | null} perimeter
  * @property {Basemap | null} basemap
@@ -29,6 +37,8 @@ import { toPosition, toWorldPoint, wrapDistance } from "./viewport.js";
 const GRID_MIN_SPACING_PX = 130;
 /** A drone's velocity vector ends where it would be after this time. */
 const VELOCITY_VECTOR_S = 20;
+const DIRECTED_SHAPES = ["drone", "aircraft"];
+const EMERGENCY_RADIUS_PX = 24;
 
 /**
  * @param {PerimeterFeatures} collection
@@ -75,12 +85,15 @@ export function drawScene(canvas, viewport, scene) {
   scene.basemap?.draw(context, viewport);
   context.globalAlpha = 1;
   if (scene.perimeter) drawPerimeter(context, viewport, scene.perimeter);
+  drawZones(context, viewport, scene);
   const markers = createMarkers(viewport, scene);
+  const coverageLabels = drawCoverage(context, markers, scene.coverageMarks);
+  drawAdsbAircraft(context, viewport, scene);
   drawVelocityVectors(context, viewport, markers);
   drawAlerts(context, viewport, scene);
   drawRetiredKeyReports(context, viewport, scene);
   drawSelection(context, viewport, scene);
-  drawLabels(context, viewport, [...markers].reverse(), scene.coveredAreas);
+  drawLabels(context, viewport, [...markers].reverse(), [...scene.coveredAreas, ...coverageLabels]);
   drawSymbols(context, markers);
 }
 
@@ -95,10 +108,11 @@ export function createMarkers(viewport, scene) {
     const { x, y } = viewport.toScreen(unit.point);
     if (Math.min(x, y, viewport.width - x, viewport.height - y) < -SYMBOL_SIZE_PX) continue;
     const reasons = [
-      unit.condition !== "live",
+      unit.condition !== "live" && unit.condition !== "stood_down",
       unit.alerts.some((alert) => getAlertTone(alert) === "danger"),
       CONDITIONS[unit.condition].tone === "danger",
       unit.shape === "own",
+      unit.alerts[0]?.kind === "emergency",
       id === scene.selection?.id,
     ];
     markers.push({ unit, x, y, priority: reasons.lastIndexOf(true) + 1 });
@@ -172,7 +186,7 @@ function drawVelocityVectors(context, viewport, markers) {
   const pixelsPerMps = VELOCITY_VECTOR_S / viewport.getMetresPerPixel();
   context.beginPath();
   for (const { unit, x, y } of markers) {
-    const velocity = unit.data.kind === "drone" && unit.condition === "live" && computeVelocity(unit);
+    const velocity = DIRECTED_SHAPES.includes(unit.data.kind) && unit.condition === "live" && computeVelocity(unit);
     if (!velocity) continue;
     const lengthPx = velocity.speedMps * pixelsPerMps;
     context.moveTo(x, y);
@@ -195,6 +209,10 @@ function drawAlerts(context, viewport, scene) {
     for (const pixel of pixels) addCircle(context, pixel, tone === "danger" ? 16 : 12);
     Object.assign(context, { fillStyle: getColor(tone), globalAlpha: alert.is_clearing ? 0.12 : 0.28 }).fill();
     context.globalAlpha = 1;
+    if (alert.kind === "emergency") {
+      for (const pixel of pixels) addCircle(context, pixel, EMERGENCY_RADIUS_PX);
+      strokeCurrentPath(context, tone, 3);
+    }
     if (pixels.length < 2) continue;
     context.beginPath();
     for (const { x, y } of pixels) context.lineTo(x, y);
@@ -270,7 +288,7 @@ function drawSymbols(context, markers) {
   const counts = [];
   for (const { priority } of markers) counts[priority] = (counts[priority] ?? 0) + 1;
   for (const { unit, x, y, priority } of markers) {
-    const isDirected = unit.shape === "drone" && unit.condition === "live";
+    const isDirected = DIRECTED_SHAPES.includes(unit.shape) && unit.condition === "live";
     const course = (isDirected && computeVelocity(unit)?.course) || 0;
     const scale = ratio * Math.min(Math.max(1.1 - counts[priority] / (priority === 0 ? 1600 : 400), 0.6), 1);
     const [cosine, sine] = [Math.cos(course) * scale, Math.sin(course) * scale];

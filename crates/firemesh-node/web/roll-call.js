@@ -3,7 +3,7 @@
 import { getAlertTitle, getAlertTone } from "./alert-text.js";
 import { createElement, getElement, keepClicksOnPressedButtons, setChildren, setText, setTone } from "./dom.js";
 import { formatAge } from "./format.js";
-import { CONDITIONS, describeUnit } from "./model.js";
+import { CONDITIONS, compareCallsigns, describeUnit } from "./model.js";
 import { RowHold } from "./row-hold.js";
 import { createMatcher, findBestMatchIndex } from "./search.js";
 import { showSymbol } from "./symbols.js";
@@ -12,7 +12,6 @@ import { showSymbol } from "./symbols.js";
 
 /** Rows exist this far outside the view, so that Tab finds the next one. */
 const OVERSCAN_PX = 100;
-const CALLSIGN_COLLATOR = new Intl.Collator(undefined, { numeric: true });
 const NO_POSITION_TEXT = "no position";
 /** @type {Partial<Record<Unit["condition"], string[]>>} */
 const CONDITION_SYNONYMS = { not_heard: ["unheard"], no_fix: ["no GPS", "no GNSS"] };
@@ -67,7 +66,9 @@ export class RollCall {
    * @param {number | undefined} selectedId
    */
   update(units, selectedId) {
-    this.#units = [...units.values()].sort(compareUnits);
+    this.#units = [...units.values()]
+      .filter(({ data, alerts }) => data.kind !== "viewer" || alerts.length > 0)
+      .sort(compareUnits);
     this.#selectedId = selectedId;
     const [previous, matches] = [this.#matches, this.#findMatches()];
     const hasMoved = (/** @type {Unit} */ unit, /** @type {number} */ index) =>
@@ -99,7 +100,7 @@ export class RollCall {
   #findMatches() {
     const query = this.#search.value.trim();
     const isMatch = createMatcher(query);
-    return this.#units.filter((unit) => !query || isMatch(unit.data.callsign, listSearchTerms(unit)));
+    return this.#units.filter((unit) => !query || isMatch(unit.label, listSearchTerms(unit)));
   }
 
   #layOutRows() {
@@ -117,7 +118,7 @@ export class RollCall {
   #measureRows() {
     if (this.#container.clientWidth !== this.#measuredWidthPx) this.#heightsPx.clear();
     this.#measuredWidthPx = this.#container.clientWidth;
-    const texts = this.#matches.map((unit) => `${unit.data.callsign}\n${listTerms(unit)}`);
+    const texts = this.#matches.map((unit) => `${unit.label}\n${listTerms(unit)}`);
     const probes = new Map(
       this.#matches.flatMap((unit, index) =>
         this.#heightsPx.has(texts[index]) ? [] : [[texts[index], setRowText(createRow(), unit)]],
@@ -155,24 +156,27 @@ export class RollCall {
  * @param {Unit} unit
  */
 function listTerms(unit) {
-  return [...new Set([...describeUnit(unit), ...unit.alerts.map(getAlertTitle)])];
+  const duty = unit.data.duty === "on_duty" ? [] : [unit.dutyText];
+  return [...new Set([...describeUnit(unit), ...unit.alerts.map(getAlertTitle), ...duty])];
 }
 
 /**
- * Those inside burned ground come first. Then the oldest, with unknown ages before all others. Units with a fresh
- * position follow by callsign, the healthy ones last: their order by age changes twice a second.
+ * Emergencies come first, and then those inside burned ground. Then the oldest, with unknown ages before all others.
+ * Units with a fresh position follow by callsign, because their order by age changes twice a second. The healthy ones
+ * are last, but for those that are stood down.
  * @type {(first: Unit, second: Unit) => number}
  */
 function compareUnits(first, second) {
-  const isInsideBurnedGround = (/** @type {Unit} */ unit) => Number(unit.alerts[0]?.kind === "inside_burned_ground");
+  const getUrgency = (/** @type {Unit} */ unit) => ["inside_burned_ground", "emergency"].indexOf(unit.alerts[0]?.kind);
   const getSortAgeMs = (/** @type {Unit} */ unit) => {
+    if (unit.isStoodDown && unit.alerts.length === 0) return -3;
     if (unit.condition === "live") return unit.alerts.length > 0 ? -1 : -2;
     return unit.isFresh ? 0 : (unit.ageMs ?? Number.MAX_VALUE);
   };
   return (
-    isInsideBurnedGround(second) - isInsideBurnedGround(first) ||
+    getUrgency(second) - getUrgency(first) ||
     getSortAgeMs(second) - getSortAgeMs(first) ||
-    CALLSIGN_COLLATOR.compare(first.data.callsign, second.data.callsign)
+    compareCallsigns(first, second)
   );
 }
 
@@ -182,7 +186,9 @@ function compareUnits(first, second) {
  */
 function listSearchTerms(unit) {
   const synonyms = CONDITION_SYNONYMS[unit.condition] ?? [];
-  return [...listTerms(unit), unit.condition, ...synonyms, unit.fix ? "" : NO_POSITION_TEXT];
+  // Who stood a unit down is no reason to find it.
+  const terms = listTerms(unit).filter((term) => term !== unit.dutyText);
+  return [...terms, unit.data.duty, unit.condition, ...synonyms, unit.fix ? "" : NO_POSITION_TEXT];
 }
 
 function createRow() {
@@ -193,7 +199,7 @@ function createRow() {
 /** @type {(row: HTMLButtonElement, unit: Unit) => HTMLButtonElement} */
 function setRowText(row, unit) {
   const [, text, age] = row.children;
-  setText(text.children[0], unit.data.callsign);
+  setText(text.children[0], unit.label);
   setText(text.children[1], listTerms(unit).join(" · "));
   setText(age, unit.fix ? formatAge(unit.ageMs) : NO_POSITION_TEXT);
   return row;

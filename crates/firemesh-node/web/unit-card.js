@@ -1,5 +1,6 @@
 // The selected unit: its details, its track and the proof against it.
 
+import { openAssignment, openDutyChange, openOrder } from "./actions.js";
 import { describeAlert, getAlertTitle, getAlertTone } from "./alert-text.js";
 import { fetchJson } from "./api.js";
 import { getElement, setFields, setText, setTone } from "./dom.js";
@@ -10,8 +11,9 @@ import { PositionReadout } from "./position-readout.js";
 import { saveProof, showProof } from "./proof-panel.js";
 import { showSymbol } from "./symbols.js";
 import { toWorldPoint } from "./viewport.js";
+import { listEscapeFields } from "./zone-panel.js";
 
-/** @import { Position, ProofDescription, Status } from "./api.js" */
+/** @import { Position, ProofDescription, Status, Zones } from "./api.js" */
 /** @import { Field } from "./dom.js" */
 /** @import { Unit } from "./model.js" */
 /** @import { UnitSelection } from "./renderer.js" */
@@ -61,8 +63,10 @@ export class UnitCard {
   /**
    * @param {Map<number, Unit>} units
    * @param {Status} status
+   * @param {boolean} hasCommandRole
+   * @param {Zones} zones
    */
-  update(units, status) {
+  update(units, status, hasCommandRole, zones) {
     const selection = this.selection;
     const unit = selection && units.get(selection.id);
     getElement("unit-card").hidden = !unit;
@@ -73,13 +77,19 @@ export class UnitCard {
 
     const { tone, warning } = CONDITIONS[unit.condition];
     showSymbol(/** @type {HTMLCanvasElement} */ (getElement("unit-symbol")), unit.shape, unit.condition);
-    setText(getElement("unit-callsign"), unit.data.callsign);
+    setText(getElement("unit-callsign"), unit.label);
     setText(getElement("unit-subtitle"), [...describeUnit(unit), `id ${selection.id}`].join(" · "));
     setText(getElement("unit-warning"), unit.isUnsigned ? UNSIGNED_WARNING : unit.report ? REPORT_WARNING : warning);
     setTone(getElement("unit-warning"), tone);
-    setFields(getElement("unit-directions"), listDirectionFields(unit, units.get(status.id)));
+    setFields(getElement("unit-directions"), [
+      ...listDirectionFields(unit, units.get(status.id)),
+      ...listEscapeFields(unit, zones),
+    ]);
     this.#readout.update(unit);
     setFields(getElement("unit-fields"), listUnitFields(unit));
+    showAction("unit-duty", hasCommandRole || selection.id === status.id, () => openDutyChange([unit]));
+    showAction("unit-order", hasCommandRole && selection.id !== status.id, () => openOrder([unit]));
+    showAction("unit-assign", hasCommandRole, () => openAssignment(unit));
     this.#proofElement.hidden = markedEpochs.length === 0;
     // The positions of an earlier key's proof say nothing about the unit, so they show only on request.
     const isShownKeyMarked = unit.condition === "untrusted" || markedEpochs.includes(unit.data.key_epoch ?? -1);
@@ -106,6 +116,11 @@ export class UnitCard {
   }
 }
 
+/** @type {(id: string, isEntitled: boolean, onclick: () => void) => void} */
+function showAction(id, isEntitled, onclick) {
+  Object.assign(getElement(id), { hidden: !isEntitled, onclick });
+}
+
 /** @param {Position & {key_epoch: number}} point */
 function toTrackPoint(point) {
   return { ...toWorldPoint(point), keyEpoch: point.key_epoch };
@@ -121,7 +136,11 @@ function listDirectionFields(unit, ownUnit) {
     .filter(({ kind }) => kind !== "untrusted")
     .map((alert) => {
       const otherCallsigns = alert.callsigns.filter((_, index) => alert.unit_ids[index] !== unit.data.id);
-      return [getAlertTitle(alert), [...otherCallsigns, describeAlert(alert)].join(": "), getAlertTone(alert)];
+      return [
+        getAlertTitle(alert),
+        [...otherCallsigns, describeAlert(alert) || "Open"].join(": "),
+        getAlertTone(alert),
+      ];
     });
   if (unit.report) {
     const { position, ageMs } = unit.report;
@@ -139,9 +158,9 @@ function listDirectionFields(unit, ownUnit) {
 /** @type {(unit: Unit) => Field[]} */
 function listUnitFields(unit) {
   const { data, fix } = unit;
-  if (data.key_epoch === null) return [];
   /** @type {Field[]} */
-  const fields = [];
+  const fields = unit.dutyText ? [["Duty", unit.dutyText]] : [];
+  if (data.key_epoch === null) return fields;
   if (fix) {
     const velocity = computeVelocity(unit);
     const courseText = velocity?.speedMps ? ` at ${formatBearing((velocity.course * 180) / Math.PI)}` : "";

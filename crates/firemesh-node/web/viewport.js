@@ -48,6 +48,8 @@ export class Viewport {
   coveredWidth = 0;
   /** The same at the top edge. */
   coveredHeight = 0;
+  /** The same at the bottom edge. */
+  coveredBottomHeight = 0;
 
   /** @param {Point} point */
   toScreen({ x, y }) {
@@ -83,14 +85,17 @@ export class Viewport {
   }
 
   /**
-   * Centres `point` if it is near an edge or covered, so that the map holds still until then.
-   * @param {Point} point
+   * Centres one point, or fits several, if any is near an edge or covered, so that the map holds still until then.
+   * @param {Point[]} points
    */
-  keepInView(point) {
-    const { x, y } = this.toScreen(point);
-    const center = { x: (this.coveredWidth + this.width) / 2, y: (this.coveredHeight + this.height) / 2 };
-    const marginPx = Math.min(x - this.coveredWidth, y - this.coveredHeight, this.width - x, this.height - y);
-    if (marginPx < FIT_MARGIN_PX - 1) this.transform({ x, y }, center, 1);
+  keepInView(points) {
+    const pixels = points.map((point) => this.toScreen(point));
+    const bottom = this.height - this.coveredBottomHeight;
+    const isInView = (/** @type {Point} */ { x, y }) =>
+      Math.min(x - this.coveredWidth, y - this.coveredHeight, this.width - x, bottom - y) >= FIT_MARGIN_PX - 1;
+    if (pixels.every(isInView)) return;
+    if (points.length > 1) return this.fitPoints(points);
+    this.transform(pixels[0], { x: (this.coveredWidth + this.width) / 2, y: (this.coveredHeight + bottom) / 2 }, 1);
   }
 
   /** @param {Point[]} points */
@@ -102,9 +107,10 @@ export class Viewport {
       [west, east] = [Math.min(west, x), Math.max(east, x)];
       [north, south] = [Math.min(north, point.y), Math.max(south, point.y)];
     }
-    const [width, height] = [this.width - this.coveredWidth, this.height - this.coveredHeight].map((size) =>
-      Math.max(size - 2 * FIT_MARGIN_PX, 1),
-    );
+    const [width, height] = [
+      this.width - this.coveredWidth,
+      this.height - this.coveredHeight - this.coveredBottomHeight,
+    ].map((size) => Math.max(size - 2 * FIT_MARGIN_PX, 1));
     this.worldSizePx = clamp(
       Math.min(width / (east - west), height / (south - north)),
       MIN_WORLD_SIZE_PX,
@@ -112,7 +118,7 @@ export class Viewport {
     );
     this.center = {
       x: points[0].x + (west + east - this.coveredWidth / this.worldSizePx) / 2,
-      y: (north + south - this.coveredHeight / this.worldSizePx) / 2,
+      y: (north + south + (this.coveredBottomHeight - this.coveredHeight) / this.worldSizePx) / 2,
     };
   }
 }

@@ -28,7 +28,10 @@ fn list_congested_slots(
     silence_ms: Ms,
     neighbour_count: usize,
 ) -> Vec<bool> {
-    let mut load = Load::new(create_radio(has_send_reports), Timing { slot_ms: SLOT_MS });
+    let mut load = Load::new(
+        create_radio(has_send_reports),
+        Timing::from_slot_ms(SLOT_MS),
+    );
     load.update(unit_count, unit_count, 7.0, [1.0, 0.1], 0.4, false);
     let is_congested = |slot: u64| {
         let now_ms = slot as Ms * SLOT_MS;

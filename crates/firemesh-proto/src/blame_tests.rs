@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use firemesh_dissemination::context::{Context, Received, Verification};
-use firemesh_dissemination::parameters::MAX_ASSEMBLY_BYTES;
 use firemesh_dissemination::tasks::decoder::Decoder;
 use firemesh_dissemination::wire::item::{Item, compute_item_id, encode_fragments};
 use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
@@ -12,6 +11,7 @@ use firemesh_log::{
     VerifyJob, encode_bundle,
 };
 use firemesh_replica::item::encode_bundle_item;
+use firemesh_sync::MAX_ASSEMBLY_BYTES;
 use firemesh_types::{Report, Slot, UnitId, UnitKind};
 
 use crate::Boot;
@@ -19,7 +19,7 @@ use crate::composition::{add_record, start_context};
 use crate::parameters::LIVE_MS;
 use crate::tasks::acceptance::{Acceptance, Source};
 use crate::tasks::intake::Intake;
-use crate::tasks::records::Assembler;
+use crate::tasks::sync::Reconciler;
 
 const SLOT: Slot = 100;
 const SENDER: UnitId = UnitId(1);
@@ -74,29 +74,22 @@ fn a_collector_sends_its_bundle_and_not_a_stored_item_with_the_same_id() {
     let update = HashedUpdate::open_run(&insider.certificate, SLOT, Report::default(), None);
     let (bundle, item) = sign_bundle(&insider, update);
     context.store.insert(0, item.id, &Arc::from([0; 60]));
-    Acceptance::new(&[]).accept_bundle(&mut context, &bundle, &item, Source::Collector);
+    Acceptance::default().accept_bundle(&mut context, &bundle, &item, Source::Collector);
     let queued = context.outbox.queue.iter().map(|queued| &queued.bytes);
     assert_eq!(Vec::from_iter(queued), [&item.bytes]);
 }
 
-/// An insider's fragment can have the id of one in the window of an honest sender's parity.
+/// An insider can send a false fragment of an honest sender's record.
 #[test]
 fn a_sender_is_blamed_only_for_fragments_whose_bytes_it_sent() {
-    for (named_flags, is_credible) in [
-        ([true, true], true),
-        ([true, false], true),
-        ([false, true], true),
-        ([false, false], false),
-    ] {
+    for (first_sender, is_credible) in [(UnitId(2), true), (SENDER, false)] {
         let (mut context, _) = create_listener();
+        let mut reconciler = Reconciler::new(context.replica.identity.clone());
         let items = encode_fragments(false, &[1; 200], 120);
-        for (bytes, is_named) in std::iter::zip(&items, named_flags) {
-            let Some(Item::Fragment(fragment)) = Item::decode(bytes) else {
-                panic!("not a fragment");
-            };
-            Assembler::default().add_fragment(&mut context, SENDER, fragment, is_named);
+        for (bytes, sender) in std::iter::zip(&items, [first_sender, SENDER]) {
+            reconciler.add_fragment(&mut context, sender, bytes, true);
         }
-        assert_eq!(context.is_credible(SENDER), is_credible, "{named_flags:?}");
+        assert_eq!(context.is_credible(SENDER), is_credible, "{first_sender}");
     }
 }
 
@@ -148,7 +141,7 @@ fn a_bundle_with_a_conflicting_id_brings_blame_only_if_neither_certificate_verif
             context.now_ms += LIVE_MS;
             intake.poll(&mut context);
             for Verification { job, .. } in std::mem::take(&mut context.verifications) {
-                intake.handle_verdicts(&mut context, &mut Acceptance::new(&[]), job.run());
+                intake.handle_verdicts(&mut context, &mut Acceptance::default(), job.run());
             }
         }
         assert_eq!(context.is_credible(SENDER), !is_forged, "{kind:?}");

@@ -1,12 +1,14 @@
 //! The operations that need both the replica and the link, which know nothing of each other's changes.
 
-use firemesh_clock::{LiveMajority, TimeChange, TimeSource};
+use firemesh_clock::{TimeChange, TimeSource};
 use firemesh_dissemination::context::Context;
 use firemesh_log::{Record, encode_bundle_proof};
 use firemesh_replica::{RecordError, ReplicaBoot};
+use firemesh_sync::Collection;
 use firemesh_sync::records::{compute_proof_id, compute_record_id};
 use firemesh_types::{FeedEvent, KeyId, LinkId, Monotonic, ProtocolStatus, UnitId, UnixMs};
 
+use crate::tasks::offset_heads::update_head_offsets;
 use crate::{Boot, Input, Output};
 
 pub fn start_context(boot: &Boot) -> Context {
@@ -33,15 +35,14 @@ pub fn handle_replica_input(context: &mut Context, now: Monotonic, input: &Input
         } => {
             // A clock that counted the wait for this thread would understate every age.
             let read_at = now.saturating_sub(queue_delay);
-            if let Some(change) = replica.observe_epoch(now, read_at, epoch, outputs) {
-                schedule.apply_time_change(change);
-            }
-            replica.resume_stored_time(now, schedule.is_key_unchecked(), outputs);
+            let change = replica.observe_epoch(now, read_at, epoch, outputs);
+            apply_time_change(context, change);
         }
         Input::HostClock {
             monotonic_id,
             wall_clock_ms,
         } => replica.set_host_clock(now, monotonic_id, wall_clock_ms),
+        Input::FixedPosition(position) => replica.own_log.set_fixed_position(position),
         Input::Stored { file, is_durable } => replica.handle_store_result(now, file, is_durable),
         Input::Record(bytes) => {
             if let Ok(record) = Record::decode(bytes, replica.get_incident()) {
@@ -49,6 +50,7 @@ pub fn handle_replica_input(context: &mut Context, now: Monotonic, input: &Input
             }
         }
         Input::VerifiedRecord(record) => replica.add_submitted_record(now, record, outputs),
+        Input::Messages(bodies) => replica.send_messages(now, bodies, outputs),
         Input::Identity(ref identity) => replica.add_identity(now, identity, outputs),
         _ => {}
     }
@@ -58,6 +60,7 @@ pub fn handle_replica_input(context: &mut Context, now: Monotonic, input: &Input
 /// Saves records, switches hop keys and makes the node's own update. Returns the next deadline.
 pub fn poll_replica(context: &mut Context, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
     context.replica.flush_outputs(&mut context.outputs);
+    update_time(context, now);
     context.replica.poll_records(now, &mut context.outputs);
     context.schedule_hop_keys();
     let Some(time) = context.replica.clock.get_time(now) else {
@@ -85,6 +88,7 @@ pub fn drain_outputs(context: &mut Context, outputs: &mut Vec<Output>) {
         ReplicaOutput::Load(file) => Output::Load(file),
         ReplicaOutput::Remove(file) => Output::Remove(file),
         ReplicaOutput::Feed(event) => Output::Feed(event),
+        ReplicaOutput::MessageReply(reply) => Output::MessageReply(reply),
     }));
     outputs.extend(context.link.drain_outputs().map(|output| match output {
         LinkOutput::Transmit { frame, frame_type } => Output::Transmit {
@@ -127,21 +131,38 @@ pub fn get_replica_status(context: &Context, now: Monotonic) -> ProtocolStatus {
         has_missed_hop_key: context.link.has_missed_hop_key(replica) && !has_due_hop_key,
         hop_key_epoch: schedule.get_epoch(),
         pending_hop_key,
-        announced_perimeter_version: replica.spread.announced_perimeter.get_version(now),
+        announced_perimeter_version: replica.spread.get_announced_perimeter_version(now),
         dropped_frames: context.link.drops.to_map(),
         ..ProtocolStatus::default()
     }
 }
 
 pub fn add_record(context: &mut Context, is_proof: bool, bytes: &[u8]) -> Result<(), RecordError> {
+    add_record_from(context, None, is_proof, bytes)
+}
+
+/// `sender` has signed every frame that brought `bytes`.
+pub fn add_record_from(
+    context: &mut Context,
+    sender: Option<UnitId>,
+    is_proof: bool,
+    bytes: &[u8],
+) -> Result<(), RecordError> {
     let (replica, now) = (&mut context.replica, context.time.now);
     let refused_count = replica.refused_certificates.len();
-    replica.add_held_record(now, is_proof, bytes, &mut context.rng, &mut context.outputs)?;
+    replica.add_held_record(
+        now,
+        sender,
+        is_proof,
+        bytes,
+        &mut context.rng,
+        &mut context.outputs,
+    )?;
     // A blamed sender may have verified its bundle with this certificate.
     if replica.refused_certificates.len() > refused_count {
         context.link.clear_ignored_senders();
     }
-    (replica.spread.retirement_gate).remove_record(compute_record_id(bytes));
+    replica.spread.confirm_record(compute_record_id(bytes));
     context.schedule_hop_keys();
     Ok(())
 }
@@ -151,46 +172,28 @@ pub fn try_prove(context: &mut Context, key: KeyId, encoded_bundles: &[&[u8]]) -
     if context.replica.directory.get_proof(key).is_none()
         && add_record(context, true, &encode_bundle_proof(key, encoded_bundles)).is_ok()
     {
-        (context.replica.spread.unshared_proof_ids).insert(compute_proof_id(key));
+        (context.replica.spread.unconfirmed_ids).insert(compute_proof_id(key), Collection::Proofs);
     }
     context.replica.directory.get_proof(key).is_some()
 }
 
 /// Takes the time in a frame that `unit` has signed.
 pub fn observe_peer_time(context: &mut Context, unit: UnitId, time_ms: UnixMs, source: TimeSource) {
-    let change = (context.replica).observe_peer_time(context.time.now, unit, time_ms, source);
-    apply_time_change(context, change);
-}
-
-pub fn apply_live_majority(context: &mut Context, majority: Option<LiveMajority>) {
     let now = context.time.now;
-    let change = context.replica.apply_live_majority(now, majority);
-    apply_time_change(context, change);
-    // A revoked device may hold the earlier key, so the node's time, its wall clock and the
-    // neighbours must all show that the change was early. A spoofer alone cannot cause that.
-    let schedule = &mut context.link.hop_schedule;
-    if let Some(majority) =
-        majority.filter(|majority| majority.hop_key_epoch < schedule.get_epoch())
-        && let Some(now_ms) = context.replica.clock.find_agreed_bound_ms(now, majority)
-    {
-        schedule.undo_confirmed_changes(now_ms);
+    if (context.replica.clock).observe_frame(now, unit, time_ms, source) {
+        update_time(context, now);
     }
 }
 
-/// Returns whether nothing that outlasts a restart may depend on the node's time yet.
-pub fn is_time_doubted(context: &Context) -> bool {
-    let is_hop_key_unchecked = context.link.hop_schedule.is_key_unchecked();
-    (context.replica.clock).is_time_doubted(context.time.now, is_hop_key_unchecked)
-}
-
-/// Returns whether the hop key in use is not yet due according to the wall clock.
-pub fn may_use_early_hop_key(context: &Context) -> bool {
-    let wall_clock_ms = context.replica.clock.get_wall_clock_ms(context.time.now);
-    context.link.hop_schedule.is_key_early(wall_clock_ms)
+/// Applies what the clock has observed.
+pub fn update_time(context: &mut Context, now: Monotonic) {
+    let change = context.replica.update_time(now, &mut context.outputs);
+    apply_time_change(context, change);
 }
 
 fn apply_time_change(context: &mut Context, change: Option<TimeChange>) {
     if let Some(change) = change {
         context.link.hop_schedule.apply_time_change(change);
+        update_head_offsets(context);
     }
 }

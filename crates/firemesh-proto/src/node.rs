@@ -3,20 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_clock::TimeCorrection;
-use firemesh_dissemination::context::{Context, Received, Verifier};
+use firemesh_dissemination::context::{Context, Received, Verifier, to_own_item};
 use firemesh_dissemination::rounds::RoundTiming;
 use firemesh_dissemination::state::load::estimate_plan_size;
 use firemesh_dissemination::state::peers::Peer;
 use firemesh_dissemination::tasks::acknowledger::Acknowledger;
 use firemesh_dissemination::tasks::collector::Collector;
 use firemesh_dissemination::tasks::decoder::Decoder;
+use firemesh_dissemination::tasks::failover::Failover;
+use firemesh_dissemination::tasks::feedback::exchange_receipts;
 use firemesh_dissemination::tasks::origin::Origin;
+use firemesh_dissemination::tasks::pruner::prune_item;
 use firemesh_dissemination::tasks::puller::Puller;
-use firemesh_dissemination::tasks::surveyor::Surveyor;
+use firemesh_dissemination::tasks::surveyor::{Surveyor, build_link_model};
 use firemesh_dissemination::tasks::transmitter::Transmitter;
 use firemesh_dissemination::wire::broadcast::{Broadcast, is_unsigned};
-use firemesh_dissemination::wire::item::{Fragment, Item, compute_item_id};
+use firemesh_dissemination::wire::item::{Item, compute_item_id};
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::acknowledgement::{decode_acknowledgement, get_code};
 use firemesh_link::contact::Contact;
@@ -25,27 +27,29 @@ use firemesh_link::frame::{FrameKind, HEADER_BYTES, Header, Stamp, expand_time};
 use firemesh_link::radio::Ticket;
 use firemesh_log::{RecordSnapshot, Survey, Verdict};
 use firemesh_replica::StateFile;
-use firemesh_types::{KeyId, Monotonic, ProtocolStatus, Slot, UnitId};
+use firemesh_sync::SyncMessage;
+use firemesh_types::{
+    KeyId, LinkModel, Monotonic, ProtocolStatus, Slot, ThinningStatus, UnitHealth, UnitId,
+};
 
 use crate::composition::{
     drain_outputs, get_replica_status, handle_replica_input, poll_replica, start_context,
 };
+use crate::gateway::{GATEWAY_JOB_ID, Gateway};
+use crate::health::offer_health;
 use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, Source};
 use crate::tasks::admission::Admission;
 use crate::tasks::answers::Answers;
-use crate::tasks::fork_search::ForkSearch;
+use crate::tasks::forks::ForkAudit;
+use crate::tasks::imports::update_import_load;
 use crate::tasks::intake::Intake;
-use crate::tasks::introduction::Introduction;
-use crate::tasks::key_requester::KeyRequester;
-use crate::tasks::key_spread::KeySpread;
+use crate::tasks::live_volunteer::LiveVolunteer;
 use crate::tasks::near_units::NearUnits;
 use crate::tasks::reachability::Reachability;
-use crate::tasks::record_push::RecordPush;
-use crate::tasks::records::Assembler;
-use crate::tasks::synchronizer::Synchronizer;
+use crate::tasks::sync::Reconciler;
 use crate::tasks::time_challenger::TimeChallenger;
-use crate::wire::key_request::KeyRequest;
+use crate::wire::sync_frame::decode_sync_body;
 use crate::{Boot, Input, Output, Protocol, WireFormat};
 
 pub struct RotatingNode {
@@ -57,21 +61,22 @@ pub struct RotatingNode {
     intake: Intake,
     near_units: NearUnits,
     acceptance: Acceptance,
-    fork_search: ForkSearch,
+    fork_audit: ForkAudit,
     decoder: Decoder,
-    assembler: Assembler,
-    record_push: RecordPush,
     puller: Puller,
     answers: Answers,
-    synchronizer: Synchronizer,
+    live_volunteer: LiveVolunteer,
+    reconciler: Reconciler,
     surveyor: Surveyor,
+    failover: Failover,
     contact: Contact,
     reachability: Reachability,
-    key_requester: KeyRequester,
-    key_spread: KeySpread,
     time_challenger: TimeChallenger,
-    introduction: Introduction,
     transmitter: Transmitter,
+    /// `None` without a backhaul.
+    gateway: Option<Gateway>,
+    /// The net of a second radio. That of a first is in the certificate.
+    second_net: Option<Option<String>>,
     /// The slot of the last poll.
     slot: Slot,
     /// When the replica and the tasks must be polled again. Most frames change neither.
@@ -89,26 +94,31 @@ impl RotatingNode {
             collector: Collector::new(boot.roster.clone()),
             intake: Intake::default(),
             near_units: NearUnits::default(),
-            acceptance: Acceptance::new(&boot.stored.heads),
-            fork_search: ForkSearch::default(),
+            acceptance: Acceptance::default(),
+            fork_audit: ForkAudit::default(),
             decoder: Decoder::default(),
-            assembler: Assembler::default(),
-            record_push: RecordPush::default(),
             puller: Puller::default(),
             answers: Answers::default(),
-            synchronizer: Synchronizer::default(),
+            live_volunteer: LiveVolunteer::default(),
+            reconciler: Reconciler::new(boot.identity.clone()),
             surveyor: Surveyor::default(),
+            failover: Failover::default(),
             contact: Contact::new((boot.now.micros / 1000) as Ms),
             reachability: Reachability::default(),
-            key_requester: KeyRequester::default(),
-            key_spread: KeySpread::new(boot.identity.clone()),
             time_challenger: TimeChallenger::default(),
-            introduction: Introduction::new(boot.roster.clone()),
             transmitter: Transmitter::default(),
+            gateway: None,
+            second_net: None,
             slot: 0,
             replica_due: boot.now,
             tasks_due_ms: NEVER,
         }
+    }
+
+    pub(crate) fn assign_to_second_radio(&mut self, net: Option<String>) {
+        self.context.replica.disable_messages();
+        self.context.replica.directory.set_net(&net);
+        self.second_net = Some(net);
     }
 
     /// Returns whether the node knows the time. Until it does, it only keeps its disk and radio state.
@@ -123,13 +133,13 @@ impl RotatingNode {
     fn handle_frame(&mut self, frame: &[u8]) -> Result<bool, DropReason> {
         let context = &mut self.context;
         let (Header { kind, sender }, body) = Header::decode(frame).ok_or(DropReason::Malformed)?;
-        if kind == FrameKind::Record {
-            (self.key_spread).handle_record(context, &self.contact, sender, body)?;
-            self.replica_due = context.time.now;
-            return Ok(false);
+        if kind == FrameKind::Sync {
+            return self.handle_sync_frame(sender, body);
         }
         if kind == FrameKind::KeyRequest {
-            return self.handle_key_request(sender, body).map(|()| false);
+            return (self.time_challenger)
+                .handle_frame(context, sender, body)
+                .map(|()| false);
         }
         if !context.replica.directory.has_current(sender) || sender == context.get_own_unit() {
             return Err(DropReason::UnknownSender);
@@ -153,31 +163,7 @@ impl RotatingNode {
                 }
                 return result;
             }
-            // A marked unit that missed its proof must pull it, or it keeps collecting its own runs.
-            FrameKind::Request if context.replica.directory.get_trusted_kind(sender).is_none() => {
-                self.answers.handle_request(
-                    context,
-                    &mut self.synchronizer,
-                    &mut self.puller,
-                    &self.record_push,
-                    sender,
-                    frame,
-                )?
-            }
-            _ if !context.is_credible(sender) => {
-                (self.synchronizer.conflict_search)
-                    .observe_ignored_frame(context, kind, sender, frame);
-                return Err(DropReason::UnknownSender);
-            }
-            FrameKind::Poll => {
-                let (poll, time_ms, has_token) =
-                    self.admission.admit_poll(context, sender, body)?;
-                let delay_ms = context
-                    .peers
-                    .compute_delay_ms(sender, context.time.unix_ms - time_ms);
-                self.origin.handle_poll(context, sender, &poll, delay_ms);
-                return Ok(has_token);
-            }
+            _ if !context.is_credible(sender) => return Err(DropReason::UnknownSender),
             FrameKind::Broadcast => {
                 let is_signed = !is_unsigned(frame);
                 let (stamp, broadcast) = match is_signed {
@@ -187,14 +173,13 @@ impl RotatingNode {
                 if let Some(acknowledgers) = broadcast.acknowledgers {
                     (self.acknowledger).observe_data(context, get_code(stamp), &acknowledgers);
                 }
-                self.handle_broadcast(sender, stamp, broadcast, is_signed);
+                self.handle_broadcast(sender, stamp, broadcast, is_signed, frame.len());
             }
-            FrameKind::Request | FrameKind::Record | FrameKind::KeyRequest => {
+            FrameKind::Request | FrameKind::Sync | FrameKind::KeyRequest => {
                 self.answers.handle_request(
                     context,
-                    &mut self.synchronizer,
+                    &mut self.live_volunteer,
                     &mut self.puller,
-                    &self.record_push,
                     sender,
                     frame,
                 )?
@@ -204,28 +189,24 @@ impl RotatingNode {
     }
 
     /// The sender may be a unit whose certificate this node lacks.
-    fn handle_key_request(&mut self, sender: UnitId, body: &[u8]) -> Result<(), DropReason> {
-        let Some(request) = KeyRequest::decode(body) else {
-            return (self.time_challenger).handle_frame(&mut self.context, sender, body);
-        };
-        if sender == self.context.get_own_unit() {
-            return Err(DropReason::UnknownSender);
-        }
-        match self.context.replica.directory.has_current(sender) {
-            true => self.surveyor.observe_sender(&self.context, sender, false),
-            false => self.observe_unverified_sender(sender),
-        }
+    fn handle_sync_frame(&mut self, sender: UnitId, body: &[u8]) -> Result<bool, DropReason> {
         let context = &mut self.context;
-        (self.time_challenger).observe_key_request(context, &request);
-        (self.key_requester).observe_request(context, sender, &request);
-        let is_addressed = self.introduction.observe_request(context, &request.keys);
-        let result = (self.key_spread).handle_request(context, sender, &request);
-        if is_addressed { Ok(()) } else { result }
-    }
-
-    fn observe_unverified_sender(&mut self, sender: UnitId) {
-        let due_ms = (self.key_requester).observe_unverified_sender(&self.context, sender);
-        self.tasks_due_ms = self.tasks_due_ms.min(due_ms);
+        let (message, credential) = decode_sync_body(body).ok_or(DropReason::Malformed)?;
+        if let SyncMessage::Status(status) = &message {
+            if sender == context.get_own_unit() {
+                return Err(DropReason::UnknownSender);
+            }
+            if context.replica.directory.has_current(sender) {
+                self.surveyor.observe_sender(context, sender, false);
+            }
+            (self.time_challenger).observe_hop_key_epoch(context, status.hop_key_epoch);
+        }
+        let result =
+            (self.reconciler).handle_message(context, &self.contact, sender, &message, credential);
+        if self.reconciler.has_new_records() {
+            self.replica_due = context.time.now;
+        }
+        result
     }
 
     /// Notes what a frame's `result` says about the keys that this node holds.
@@ -243,10 +224,11 @@ impl RotatingNode {
             Err(DropReason::UnknownSender | DropReason::BadSignature) => {
                 self.contact.observe_unreadable_frame(now_ms);
                 if let Some((Header { kind, sender }, _)) = Header::decode(frame)
-                    && kind != FrameKind::Record
+                    && kind != FrameKind::Sync
                     && sender != self.context.get_own_unit()
                 {
-                    self.observe_unverified_sender(sender);
+                    let due_ms = (self.reconciler).observe_unverified_sender(&self.context, sender);
+                    self.tasks_due_ms = self.tasks_due_ms.min(due_ms);
                 }
             }
             _ => {}
@@ -259,27 +241,36 @@ impl RotatingNode {
         stamp: Stamp,
         broadcast: Broadcast,
         is_signed: bool,
+        length: usize,
     ) {
         let context = &mut self.context;
         let (now_ms, slot) = (
             context.now_ms,
             context.replica.get_incident().to_slot(broadcast.time_ms),
         );
-        let offset_ms = context.time.unix_ms - broadcast.time_ms;
         let (peers, round) = (&mut context.peers, context.timing.to_round(slot));
+        peers.batch_interval_ms = context.link.radio.batches.get_interval_ms();
+        peers.receive_lag_ms = context.link.radio.receive_lag_ms;
         match is_signed {
-            true => peers.observe_broadcast(
-                now_ms,
-                sender,
-                stamp.sequence,
-                &broadcast,
-                offset_ms,
-                round,
-            ),
-            false => peers.observe_unsigned(now_ms, sender, stamp.sequence, broadcast.is_busy),
+            true => peers.observe_broadcast(now_ms, sender, stamp.sequence, &broadcast, round),
+            false => peers.observe_unsigned(now_ms, sender, stamp.sequence, broadcast.uptime_ms),
         }
+        if let Some(peer) = peers.get_mut(sender) {
+            (peer.is_busy, peer.airtime_ms) =
+                (broadcast.is_busy, context.load.get_airtime_ms(length));
+        }
+        context.update_congestion();
+        for poll in &broadcast.polls {
+            (poll.round_trip_ms).inspect(|ms| {
+                context.peers.observe_round_trip(
+                    now_ms,
+                    *ms,
+                    context.load.idle_share > 0.0 && context.load.is_fleet_small,
+                )
+            });
+        }
+        self.origin.handle_broadcast(context, sender, &broadcast);
         context.observe_live_unit(sender);
-        let is_liar = context.peers.is_liar(sender);
         let is_reliable = (context.peers.get(sender))
             .is_some_and(|peer| context.is_reliable(peer) && !peer.is_stray());
         if broadcast.is_flooded {
@@ -288,28 +279,16 @@ impl RotatingNode {
                 context.link.radio.neighbour_flooded_ms = now_ms;
             }
         }
-        let has_data = !broadcast.items.is_empty() || broadcast.parity.is_some();
-        if has_data {
-            context
-                .link
-                .radio
-                .add_receipt(now_ms, sender, stamp.sequence);
-        }
+        let has_data = broadcast.has_data();
         // This frame has waited for the air, and so has the data frame before it, which is longer.
-        let delay_ms = context.peers.get(sender).map_or(0, |peer| peer.delay_ms);
+        let delay_ms = context.peers.get(sender).map_or(0, |peer| peer.delay_ms)
+            + context.peers.get_latency_ms();
         let covered_ms = now_ms
             - delay_ms
             - 2 * delay_ms.max(context.peers.delay_ms)
             - 2 * context.load.get_frame_ms()
             - RECEIPT_MARGIN_MS;
-        let own_unit = context.get_own_unit();
-        (context.link.radio).observe_receipts(own_unit, covered_ms, &broadcast.receipts);
-        if !context.link.radio.profile.has_send_reports
-            && is_signed
-            && let Some(departed_ms) =
-                (context.link.radio).find_departure_ms(own_unit, &broadcast.receipts)
-        {
-            (context.peers).observe_round_trip(now_ms, sender, departed_ms);
+        if exchange_receipts(context, sender, stamp.sequence, &broadcast) && is_signed {
             self.reachability.observe_receipt(context);
         }
         audit_pushes(context, sender, &broadcast);
@@ -325,19 +304,6 @@ impl RotatingNode {
                     broadcast.is_busy,
                     is_signed,
                 );
-            } else {
-                // The fragments that came from others complete the sender's record too.
-                let held = parity
-                    .window
-                    .iter()
-                    .filter_map(|(id, _)| self.context.store.get(*id));
-                for bytes in Vec::from_iter(held.map(|item| item.bytes.clone())) {
-                    if let Some(Item::Fragment(fragment)) = Item::decode(&bytes)
-                        .filter(|item| matches!(item, Item::Fragment(part) if part.count > 1))
-                    {
-                        self.handle_fragment(sender, fragment, true);
-                    }
-                }
             }
             self.decoder
                 .add_parity(&self.context, sender, parity, is_signed);
@@ -355,31 +321,23 @@ impl RotatingNode {
         }
         if let Some(digest) = broadcast.digest {
             let context = &mut self.context;
-            if context.replica.clock.has_unconfirmed_step()
-                && let Some(head) = context.replica.ledger.get_head(context.get_own_unit())
-                && context.replica.own_log.is_last_signed(&head.hash)
-                && digest.items.iter().any(|(id, _)| *id == head.item.id)
-            {
-                context.replica.confirm_step();
-            }
-            let checksum = context.replica.compute_certificate_checksum(slot);
-            if let Some(peer) = context.peers.get_mut(sender) {
-                peer.has_other_certificates = digest.certificate_checksum != checksum;
-            }
             self.puller.observe_digest(context, sender, &digest);
+            let is_listed = |id| digest.items.iter().any(|(other, _)| *other == id);
             if is_reliable {
-                let is_listed = |id| digest.items.iter().any(|(other, _)| *other == id);
+                // Few neighbours list a local bundle.
+                let local_ids = context.list_local_ids();
+                let is_listed = |id| {
+                    local_ids.contains(&id) || digest.items.iter().any(|(other, _)| *other == id)
+                };
                 (context.outbox)
                     .confirm_own_items(covered_ms - 3 * SHORT_VERIFY_BATCH_MS, is_listed);
             }
-            if is_reliable || !is_liar && (!context.is_member() || !context.has_reliable_peer()) {
-                self.introduction.observe_digest(context, &digest);
-            }
             (self.reachability).observe_listing(context, digest.items.iter().map(|(id, _)| *id));
-            (self.fork_search).observe_listing(sender, digest.items.iter().map(|(id, _)| *id));
+            (self.fork_audit).observe_listing(sender, is_listed);
             let ordering = self
-                .synchronizer
-                .observe_digest(context, sender, slot, &digest);
+                .reconciler
+                .observe_digest(context, sender, slot, &digest.sync);
+            self.live_volunteer.observe_digest(context, sender, &digest);
             self.acceptance
                 .catch_up
                 .observe_digest(context.now_ms, sender, ordering);
@@ -402,7 +360,7 @@ impl RotatingNode {
             return;
         }
         self.reachability.observe_listing(context, [id]);
-        self.fork_search.observe_listing(sender, [id]);
+        self.fork_audit.observe_listing(sender, |other| other == id);
         let is_new = !context.store.contains(id);
         let is_requested = is_new && self.puller.observe_item(context, sender, id);
         let received = || Received {
@@ -413,40 +371,30 @@ impl RotatingNode {
         };
         match Item::decode(&bytes) {
             None => context.blame_sender(sender),
-            Some(Item::Fragment(fragment)) => {
-                let record_count = context.replica.spread.new_records.len();
+            Some(Item::Fragment(_)) => {
                 context.store.insert(context.now_ms, id, &bytes);
                 self.transmitter.count_heard_records(context, bytes.len());
-                // A proof may have lacked a certificate, and a part of a record its other parts.
-                if is_new || fragment.is_proof || fragment.count > 1 {
-                    self.handle_fragment(sender, fragment, false);
-                }
-                let context = &mut self.context;
-                if context.replica.spread.new_records.len() > record_count {
-                    self.synchronizer.observe_progress(context, sender);
+                let head_item = (self.reconciler).add_fragment(context, sender, &bytes, is_new);
+                if self.reconciler.has_new_records() {
                     self.replica_due = context.time.now;
+                }
+                if let Some(bytes) = head_item {
+                    self.handle_item(sender, bytes, true);
                 }
             }
             Some(_) if !is_new => {}
             Some(Item::Bundle(_)) => {
-                self.fork_search.observe_bundle(context, received());
+                self.fork_audit.observe_bundle(context, received());
                 self.intake.add_bundle(context, received(), is_requested);
             }
             Some(Item::Notice(notice)) => {
                 context.store.insert(context.now_ms, id, &bytes);
-                self.fork_search
-                    .handle_notice(context, &notice, &received());
+                self.fork_audit.handle_notice(context, &notice, &received());
                 self.replica_due = context.time.now;
             }
         }
         (self.context.store).count_copy(self.context.now_ms, id, sender);
-    }
-
-    fn handle_fragment(&mut self, sender: UnitId, fragment: Fragment, is_named: bool) {
-        let context = &mut self.context;
-        if let Some(bytes) = (self.assembler).add_fragment(context, sender, fragment, is_named) {
-            self.handle_item(sender, bytes, true);
-        }
+        prune_item(&mut self.context, id);
     }
 
     fn handle_verdicts(&mut self, job_id: u64, verdicts: Vec<Verdict>) {
@@ -460,79 +408,35 @@ impl RotatingNode {
                     })
             }
             Some(Verifier::NearUnits) => self.near_units.handle_verdicts(context, verdicts),
-            None => {}
+            None => {
+                if let Some(gateway) = self.gateway.as_mut().filter(|_| job_id == GATEWAY_JOB_ID) {
+                    gateway.handle_verdicts(context, acceptance, verdicts);
+                }
+            }
         }
         context.retire_items();
     }
 
-    /// Makes sure that no update of a time that was ahead is passed on without its shift.
-    fn apply_time_corrections(&mut self) {
-        let (context, catch_up) = (&mut self.context, &mut self.acceptance.catch_up);
-        for correction in context.replica.clock.take_corrections() {
-            match correction {
-                TimeCorrection::SteppedBack {
-                    start_slot,
-                    time_start_slot,
-                    abandoned,
-                } => {
-                    catch_up.suspend_heads(context, start_slot, time_start_slot, abandoned);
-                    (context.replica.ledger).remove_heads_after(start_slot.saturating_sub(1));
-                    self.collector.remove_runs();
-                    self.near_units.remove_runs();
-                }
-                TimeCorrection::Confirmed { correction_slot } => {
-                    (context.replica.history)
-                        .mark_suspended_segments(correction_slot, &mut context.outputs);
-                    (context.replica.history).mark_archive(
-                        context.time.slot,
-                        correction_slot,
-                        &mut context.outputs,
-                    );
-                    catch_up.shift_suspended_heads(context);
-                    remove_future_history(context);
-                }
-                TimeCorrection::Undone {
-                    correction_slot,
-                    step_slots,
-                } => {
-                    (context.replica.ledger).supersede_earlier_runs(
-                        correction_slot,
-                        step_slots,
-                        context.time.slot,
-                    );
-                    (context.replica.history).undo_marks(
-                        context.time.slot,
-                        correction_slot,
-                        &mut context.outputs,
-                    );
-                    for item in catch_up.take_suspended_heads() {
-                        self.intake.add_bundle(context, item, true);
-                    }
-                }
-            }
-        }
-        // Neighbours with the same time would otherwise never learn of each other.
-        if context.replica.clock.is_outvoted(context.time.now)
-            && context.now_ms - context.advertised_ms >= 2 * ROUND_MS
-        {
-            context.advertise_for(ROUND_MS / 4);
-        }
-    }
-
     fn start_slot(&mut self) {
-        self.apply_time_corrections();
         let context = &mut self.context;
         if context.time.slot.abs_diff(self.slot) > context.timing.count_slots(2 * ROUND_MS) {
             context.joined_ms = context.now_ms;
         }
-        self.slot = context.time.slot;
-        if context.replica.clock.take_step_back() {
-            context.replica.ledger.remove_heads_after(self.slot + 1);
+        let previous_slot = std::mem::replace(&mut self.slot, context.time.slot);
+        // A smaller step only repeats slots whose runs are still live.
+        if context.get_max_peer_slot() <= previous_slot {
+            self.collector.remove_runs();
+            self.near_units.remove_runs();
             context.planner.remove_sites_after(self.slot + 1);
             self.origin = Origin::default();
         }
         context.retire_items();
         let round = context.get_round();
+        context.link.radio.backlog.decay_contention(context.now_ms);
+        context.measure_own_wait();
+        if context.now_ms - context.peers.heard_ms > ROUND_MS / 2 {
+            context.repair_clock.set_queue_delay(context.now_ms, 0, 1);
+        }
         let has_send_reports = context.link.radio.profile.has_send_reports;
         context
             .peers
@@ -553,13 +457,23 @@ impl RotatingNode {
             is_disturbed,
         ) {
             self.surveyor.correct_membership(context);
-            let heard_count = (context.replica.ledger.iter_heads())
+            context.sectors.update(&context.planner.topology);
+            context.link.radio.decay_reordering();
+            let replica = &mut context.replica;
+            (replica.directory).set_net(
+                self.second_net
+                    .as_ref()
+                    .unwrap_or(&replica.identity.certificate.net),
+            );
+            let local_count = update_import_load(context);
+            let heard_count = context
+                .iter_local_heads()
                 .filter(|head| context.get_slot_age_ms(head.slot) < COVERAGE_RETENTION_MS)
                 .count();
             let unit_count = context.load.estimate_unit_count(
                 context.now_ms,
                 context.joined_ms,
-                context.replica.directory.iter_current().count(),
+                local_count,
                 heard_count,
                 context.is_picture_fresh(),
             );
@@ -576,6 +490,7 @@ impl RotatingNode {
                 context.peers.frame_loss.unwrap_or(0.4),
                 context.link.radio.is_near_flood(context.now_ms),
             );
+            context.update_thinning();
             context.peers.decay_failures();
             self.surveyor.update_survey(context, range_codes);
             if context.replica.clock.has_gnss_time() {
@@ -584,16 +499,16 @@ impl RotatingNode {
                     .history
                     .remove_expired(self.slot, &mut context.outputs);
             }
-            if context.replica.clock.is_time_confirmed() {
-                remove_future_history(context);
-            }
+            (context.replica).remove_future_history(context.time, &mut context.outputs);
             tracing::debug!(
                 is_member = context.planner.is_on_duty(self.slot),
                 plan_size = context.load.plan_size, members = ?Vec::from_iter(context.planner.iter_members(context.get_round()).map(|unit| unit.0)),
                 cadence = context.load.cadence,
+                stride = context.timing.stride,
                 ranges_m = ?context.planner.topology.ranges_m,
                 ratios = ?context.peers.delivery_ratios,
                 congestion = context.load.congestion,
+                latency_ms = context.peers.get_latency_ms(),
                 "round started"
             );
         }
@@ -602,11 +517,6 @@ impl RotatingNode {
         Surveyor::yield_to_drones(context);
         let is_joining = context.now_ms - context.joined_ms < 2 * ROUND_MS
             && context.peers.iter().next().is_some();
-        // A slow channel can be so full that no broadcast arrives to show it. On a fast one, an
-        // uplink waits for the others of its slot even when the channel is calm.
-        let own_wait_ms = std::mem::take(&mut context.link.radio.uplink_wait_ms).min(ROUND_MS / 4)
-            - context.load.get_frame_ms();
-        let latency_ms = context.get_latency_ms() as f64;
         // A fleet that starts together is silent until it may sign.
         if context.get_uptime_ms() >= JOIN_MS {
             let silence_ms = context.link.radio.get_silence_ms(context.now_ms);
@@ -616,27 +526,26 @@ impl RotatingNode {
                 context.planner.neighbour_count,
             );
         }
+        context.load.latency_ms = context.peers.get_latency_ms();
         (context.load).update_cadence(
             self.slot,
             context.now_ms,
-            (context.peers.take_mean_delay_ms() - latency_ms).max(if context.load.is_slow() {
-                own_wait_ms as f64
-            } else {
-                0.0
-            }),
+            // A channel can be so full that no broadcast arrives to show it.
+            (context.peers.take_mean_delay_ms()).max(context.peers.own_wait_ms as f64),
             context.peers.list_cadences(context.now_ms),
             is_joining,
         );
-        let catch_up = &mut self.acceptance.catch_up;
-        let stored_heads = catch_up.take_stored_heads(context);
-        let heads = (stored_heads.into_iter()).chain(catch_up.take_shifted_heads(context));
+        context.set_stride(
+            (context.load).agree_on_stride(&context.peers.list_cadences(context.now_ms)),
+        );
+        let heads = (context.replica.take_stored_heads(context.time).into_iter()).map(to_own_item);
         for item in heads.chain(self.origin.take_silent_run(context)) {
             self.intake.add_bundle(context, item, true);
         }
-        self.synchronizer
+        self.live_volunteer
             .look_for_unconnected(context, &self.surveyor);
         self.acceptance.catch_up.poll(context, &self.surveyor);
-        self.fork_search.publish_no_time_notice(context);
+        self.fork_audit.start_slot(context);
         self.reachability.start_slot(context);
     }
 
@@ -645,6 +554,11 @@ impl RotatingNode {
             self.context.now_ms + self.context.timing.slot_ms - self.context.time.slot_elapsed_ms;
         if self.context.time.slot != self.slot {
             self.start_slot();
+        }
+        if let Some(gateway) = &mut self.gateway
+            && gateway.poll(&mut self.context, &mut self.acceptance)
+        {
+            self.replica_due = self.context.time.now;
         }
         let context = &mut self.context;
         while let Some((ticket, is_clear)) = context.link.radio.take_outcome(context.now_ms) {
@@ -660,48 +574,35 @@ impl RotatingNode {
             context.is_due(outcome_ms);
         }
         for (sender, unit) in self.acceptance.new_silent_heads.drain(..) {
-            self.synchronizer.observe_progress(context, sender);
-            RecordPush::push_head(context, unit);
-        }
-        self.introduction
-            .observe_records(context, &self.assembler.record_ids);
-        if (self.record_push).poll(context, std::mem::take(&mut self.assembler.record_ids)) {
-            self.introduction.count_record(context.now_ms);
-            self.intake.retry_blocked(context);
+            self.reconciler.observe_silent_head(context, sender, unit);
         }
         self.acknowledger.poll(context);
-        self.key_requester.poll(context, &self.contact);
-        self.key_spread.poll(context, &self.contact, &self.surveyor);
+        self.failover.poll(context);
         let is_known = self.origin.is_known(context);
-        let stamp_level = self.key_spread.get_stamp_level(context.now_ms);
-        (self.introduction).poll(context, &self.surveyor, is_known, stamp_level);
-        if !self
-            .introduction
-            .is_pending(context, self.origin.is_known(context))
-        {
+        if self.reconciler.poll(context, &self.contact, is_known) {
+            self.intake.retry_blocked(context);
+        }
+        if !self.reconciler.is_introducing(context, is_known) {
             self.origin
-                .poll(context, &mut self.collector, &self.surveyor, &self.puller);
+                .poll(context, &mut self.collector, &self.surveyor);
         }
-        self.collector.poll(context, &mut self.transmitter);
+        self.collector.poll(context);
         self.intake.poll(context);
-        (self.near_units).poll(context, &mut self.acceptance, &mut self.fork_search);
-        self.fork_search.poll(context);
+        (self.near_units).poll(context, &mut self.acceptance);
+        self.fork_audit.poll(context);
         self.puller.poll(context, &self.decoder);
-        // A long frame would keep the repeats of the uplink waiting in the radio.
-        if !(self.origin.is_awaiting_crew() && context.load.get_peak_congestion() > 1.0) {
-            self.transmitter.poll(context, &self.surveyor);
-        }
+        self.transmitter
+            .poll(context, &self.surveyor, &mut self.collector);
         self.time_challenger.poll(context);
         self.reachability.poll(context);
         self.tasks_due_ms = context.wake_ms;
     }
 }
 
-fn remove_future_history(context: &mut Context) {
-    let future_slot = context.time.slot + 2 + context.timing.count_slots(LIVE_MS);
-    let correction_slot =
-        (context.replica.clock.get_correction_slot()).unwrap_or(context.time.slot);
-    (context.replica.history).remove_from(future_slot, correction_slot, &mut context.outputs);
+/// Returns `None` while the node hears no forwarder.
+fn get_frame_loss(context: &Context) -> Option<f64> {
+    let is_heard = context.now_ms - context.peers.heard_ms < COLLECTOR_TIMEOUT_MS;
+    context.peers.frame_loss.filter(|_| is_heard)
 }
 
 /// Returns whether `frame` states a time, and that is too recent for it to be refused as a replay.
@@ -709,7 +610,7 @@ fn has_current_time(context: &Context, kind: FrameKind, frame: &[u8]) -> bool {
     let age_ms = match kind {
         FrameKind::Uplink => Uplink::decode(frame, context.time.slot)
             .map(|uplink| context.get_slot_age_ms(uplink.slot + 1).max(0)),
-        FrameKind::Broadcast | FrameKind::Poll => Stamp::decode(&frame[HEADER_BYTES..])
+        FrameKind::Broadcast => Stamp::decode(&frame[HEADER_BYTES..])
             .map(|(stamp, _)| context.time.unix_ms - expand_time(stamp.time, context.time.unix_ms)),
         _ => None,
     };
@@ -754,7 +655,7 @@ fn check_witness(context: &mut Context, header: Header) -> bool {
     let is_planned = (context.planner).is_planned(header.sender, context.get_round());
     match (header.kind, context.peers.get_mut(header.sender).zip(dwell)) {
         (FrameKind::Uplink, _) => true,
-        (FrameKind::Poll | FrameKind::Broadcast, Some((peer, dwell))) => {
+        (FrameKind::Broadcast, Some((peer, dwell))) => {
             peer.count_dwell(now_ms, dwell);
             is_planned && !peer.is_suspect() && now_ms - peer.dense_ms >= FLOOD_MEMORY_MS
         }
@@ -768,6 +669,10 @@ impl Protocol for RotatingNode {
         if let Input::Dwell(_, dwell) = input {
             drain_outputs(&mut self.context, outputs);
             return self.context.link.radio.set_dwell(dwell);
+        }
+        if let Input::ReceiveLag(_, lag) = input {
+            self.context.link.radio.receive_lag_ms = lag.as_millis() as Ms;
+            return drain_outputs(&mut self.context, outputs);
         }
         let has_time = self.set_time(now);
         let context = &mut self.context;
@@ -807,11 +712,27 @@ impl Protocol for RotatingNode {
             Input::FramesSent(_, count) => {
                 context.link.radio.count_departures(
                     context.now_ms,
-                    context.peers.delay_ms,
                     context.get_receipt_wait_ms(),
                     count,
                 );
+                context.measure_own_wait();
                 self.tasks_due_ms = NEVER;
+            }
+            Input::Backhaul(connection, event) => {
+                if let Some(gateway) = &mut self.gateway {
+                    gateway.events.push((connection, event));
+                    self.tasks_due_ms = NEVER;
+                }
+            }
+            Input::Health(device) => {
+                let has_radio = self.gateway.as_ref().is_none_or(Gateway::has_radio);
+                let health = UnitHealth {
+                    device,
+                    neighbour_count: has_radio
+                        .then(|| self.surveyor.list_overheard(context).len() as u16),
+                    loss_percent: get_frame_loss(context).map(|loss| (100.0 * loss).round() as u8),
+                };
+                offer_health(context, health);
             }
             input => {
                 self.replica_due = now;
@@ -821,13 +742,13 @@ impl Protocol for RotatingNode {
                         file: StateFile::History(_),
                         bytes,
                     } => context.replica.history.add_segment(bytes),
-                    Input::PositionSourceStarted => {
-                        self.fork_search.no_time_notices.has_position_source = true;
+                    Input::PositionSourceStarted { max_delay } => {
+                        context.replica.clock.set_max_delay(max_delay);
+                        self.fork_audit.no_time_notices.has_position_source = true;
                     }
-                    Input::Identity(identity) => self.key_spread.set_identity(identity),
-                    Input::Record(_) | Input::VerifiedRecord(_) => {
-                        self.synchronizer.note_own_record();
-                        self.record_push.has_own_record = true;
+                    Input::Identity(identity) => self.reconciler.newest_identity = identity,
+                    Input::BackhaulStarted { has_radio } => {
+                        self.gateway = Some(Gateway::new(has_radio, &mut self.acceptance));
                     }
                     _ => {}
                 }
@@ -852,6 +773,9 @@ impl Protocol for RotatingNode {
             }
             self.poll_tasks();
             drain_outputs(&mut self.context, outputs);
+            if let Some(gateway) = &mut self.gateway {
+                outputs.append(&mut gateway.outputs);
+            }
         }
         self.replica_due
             .min(Monotonic::from_micros(self.tasks_due_ms as u64 * 1000))
@@ -872,23 +796,27 @@ impl Protocol for RotatingNode {
 
     fn get_status(&self, now: Monotonic) -> ProtocolStatus {
         let context = &self.context;
-        let is_heard = |heard_ms: Ms| context.now_ms - heard_ms < COLLECTOR_TIMEOUT_MS;
         ProtocolStatus {
             is_relay: context.may_relay && context.is_member(),
             primary_relay: self.origin.get_primary(),
             heard_relay_count: context
                 .peers
                 .count_heard(context.now_ms, COLLECTOR_TIMEOUT_MS),
-            frame_loss: context
-                .peers
-                .frame_loss
-                .filter(|_| is_heard(context.peers.heard_ms)),
+            frame_loss: get_frame_loss(context),
             fixes_per_signature: context.load.cadence as u8,
-            is_congested: context.load.is_past_capacity,
+            is_congested: context.load.is_past_capacity || context.timing.is_thinning(),
+            thinning: context.timing.is_thinning().then(|| ThinningStatus {
+                far_interval_ms: (context.timing.stride * context.load.cadence) as u32
+                    * context.timing.slot_ms as u32,
+                unit_count: context.count_live_units(),
+                forwarder_count: context.planner.get_plan_size().round() as usize,
+            }),
             has_unreadable_traffic: (self.contact)
                 .has_only_unreadable_traffic((now.micros / 1000) as Ms),
-            is_unheard: self.reachability.is_unheard(context),
-            no_time_ages_ms: self.fork_search.no_time_notices.list_ages_ms(context),
+            is_unheard: self.reachability.is_unheard(context)
+                && !self.gateway.as_ref().is_some_and(Gateway::has_peer),
+            backhaul: (self.gateway.as_ref()).map(|gateway| gateway.get_status(context.now_ms)),
+            no_time_ages_ms: self.fork_audit.no_time_notices.list_ages_ms(context),
             has_withheld_position: self.acceptance.catch_up.has_withheld_head(context),
             ..get_replica_status(context, now)
         }
@@ -896,6 +824,10 @@ impl Protocol for RotatingNode {
 
     fn export_records(&self) -> RecordSnapshot {
         self.context.replica.export_records()
+    }
+
+    fn export_link_model(&self) -> Option<LinkModel> {
+        Some(build_link_model(&self.context))
     }
 
     fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {

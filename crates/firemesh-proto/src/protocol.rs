@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use firemesh_log::{Identity, Record, RecordSnapshot, Roster, Scheme, Survey, Verdict, VerifyJob};
 use firemesh_types::{
-    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, LinkId, Monotonic, ProtocolStatus,
-    RadioProfile, UnixMs,
+    BackhaulEvent, BackhaulRequest, ConnectionId, DeviceHealth, FeedEvent, FrameType, GnssEpoch,
+    GnssFix, HopKey, KeyId, LinkId, LinkModel, MessageBody, MessageId, MessageRefusal, Monotonic,
+    ProtocolStatus, RadioProfile, UnixMs,
 };
 
 pub use firemesh_replica::{StateFile, StoredState};
@@ -32,6 +33,11 @@ pub trait Protocol: Send {
     /// Returns the authority's records that this node holds. A stub holds none.
     fn export_records(&self) -> RecordSnapshot {
         RecordSnapshot::default()
+    }
+
+    /// Returns what the node has learned of the radio's links. A stub knows nothing.
+    fn export_link_model(&self) -> Option<LinkModel> {
+        None
     }
 
     /// Makes the node a relay until calls stop, whatever the election says. For test harnesses.
@@ -60,7 +66,7 @@ pub enum WireFormat {
 pub struct Boot {
     pub identity: Arc<Identity>,
     pub roster: Arc<Roster>,
-    /// Of [`LinkId::PRIMARY`], the only link.
+    /// Of [`LinkId::PRIMARY`]. `DualRadioNode` adds the other link.
     pub radio: RadioProfile,
     /// False for radios that flood frames by themselves, where relaying would multiply traffic.
     /// The node may still sum the signatures that it collects at first hand.
@@ -76,6 +82,9 @@ pub struct Boot {
 #[derive(Debug)]
 pub enum Input<'a> {
     Frame(LinkId, &'a [u8]),
+    /// The following `Frame` inputs have waited this long for the processor, beyond the receive delay.
+    /// That wait says nothing of the channel.
+    ReceiveLag(LinkId, Duration),
     /// The radio has dropped frames that none of its hop keys decrypts.
     UndecryptableFrames(LinkId),
     /// This many more of the node's own frames have left the radio's queue, sent or refused.
@@ -89,7 +98,12 @@ pub enum Input<'a> {
         queue_delay: Duration,
     },
     /// The node has a receiver, so that a lack of `Gnss` inputs is a fault.
-    PositionSourceStarted,
+    PositionSourceStarted {
+        /// The longest time from an epoch to its arrival. `None` allows for a slow serial line.
+        max_delay: Option<Duration>,
+    },
+    /// A repeater's configured position, before the first poll. A receiver then gives only the time.
+    FixedPosition(GnssFix),
     /// The host's clocks, before the first poll and then every few seconds. Without it, the node
     /// cannot compare its time with that of its last boot.
     HostClock {
@@ -97,6 +111,8 @@ pub enum Input<'a> {
         monotonic_id: [u8; 16],
         wall_clock_ms: UnixMs,
     },
+    /// The device's state, every few seconds. Without it the node signs no health report.
+    Health(DeviceHealth),
     /// The answer to each [`Output::Store`], in order per file.
     Stored {
         file: StateFile,
@@ -117,8 +133,16 @@ pub enum Input<'a> {
     Record(&'a [u8]),
     /// As `Record`, for one that the driver has verified under this incident's authority.
     VerifiedRecord(&'a Record),
+    /// What the node's user wants signed and spread: all or none. [`Output::MessageReply`] follows at
+    /// once. The next poll stores [`StateFile::Messages`], which the driver awaits before it confirms.
+    Messages(&'a [MessageBody]),
     /// The unit's new keys after a rotation. The driver has already saved them.
     Identity(Arc<Identity>),
+    /// The node has a backhaul. It precedes the first poll.
+    BackhaulStarted {
+        has_radio: bool,
+    },
+    Backhaul(ConnectionId, BackhaulEvent),
     /// A stand-in message for the harness's wrapper. It never reaches a protocol.
     Harness(&'a [u8]),
 }
@@ -156,6 +180,13 @@ pub enum Output {
         is_urgent: bool,
     },
     Feed(FeedEvent),
+    /// The answer to [`Input::Messages`], with one id for each body.
+    MessageReply(Result<Vec<MessageId>, MessageRefusal>),
+    Backhaul(ConnectionId, BackhaulRequest),
+    /// The connection's peer has proved that it holds the key.
+    BackhaulPeer(ConnectionId, KeyId),
+    /// What such a peer has sent for the driver's exchange of stored history.
+    HistoryFrame(ConnectionId, Vec<u8>),
     /// A stand-in message from the harness's wrapper. No protocol emits it.
     Harness(Vec<u8>),
 }

@@ -1,29 +1,22 @@
 //! The steps that recover a lost run or bundle before its deadline, on a busy channel.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
 use firemesh_dissemination::context::{Context, Received};
 use firemesh_dissemination::parameters::{
-    CADENCE_CONGESTION, MAX_VERIFY_PAUSE_MS, OPEN_REQUEST_COUNT, RETRY_MS, RETRY_WINDOW_MS,
-    SHED_CONGESTION, SHED_DISTANCE_M, VERIFY_MARGIN_MS,
+    CADENCE_CONGESTION, MAX_VERIFY_PAUSE_MS, OPEN_REQUEST_COUNT, RETRY_MS, SHED_CONGESTION,
+    SHED_DISTANCE_M, VERIFY_MARGIN_MS,
 };
 use firemesh_dissemination::state::load::Load;
 use firemesh_dissemination::state::store::LiveItem;
-use firemesh_dissemination::tasks::collector::Collector;
 use firemesh_dissemination::tasks::decoder::Decoder;
 use firemesh_dissemination::tasks::puller::Puller;
-use firemesh_dissemination::tasks::transmitter::Transmitter;
 use firemesh_dissemination::testing::*;
 use firemesh_dissemination::wire::broadcast::{Broadcast, Digest};
 use firemesh_dissemination::wire::item::compute_item_id;
-use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::Output;
-use firemesh_link::radio::compute_receipt;
-use firemesh_log::{Authority, HashedUpdate, Link, encode_bundle};
+use firemesh_log::{HashedUpdate, Link, encode_bundle};
 use firemesh_replica::item::encode_bundle_item;
 use firemesh_replica::timing::Timing;
-use firemesh_types::{FrameType, RadioProfile, Slot, UnitId};
+use firemesh_types::{FrameType, RadioProfile, UnitId};
 
 use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, is_beyond_ledger};
@@ -65,7 +58,11 @@ fn list_request_ages_ms(context: &mut Context) -> Vec<Ms> {
     let sends_request = |&age_ms: &Ms| {
         set_slot_age(context, age_ms);
         let (now_ms, round) = (context.now_ms, context.get_round());
-        (context.peers).observe_broadcast(now_ms, holder, age_ms as u16, &broadcast, 0, round);
+        let broadcast = Broadcast {
+            uptime_ms: now_ms as u16,
+            ..broadcast.clone()
+        };
+        (context.peers).observe_broadcast(now_ms, holder, age_ms as u16, &broadcast, round);
         // The holder delivers other items, so it is not given up.
         context.peers.get_mut(holder).unwrap().unanswered_count = 0;
         puller.observe_digest(context, holder, &digest);
@@ -87,45 +84,9 @@ fn a_fading_listener_that_asks_in_vain_stops_backing_off() {
     );
 }
 
-/// Returns the age at which a member bundles a run of one fix that arrives as its slot begins.
-fn find_bundle_age_ms(origin_head_slot: Slot, other_head_slot: Slot) -> Option<Ms> {
-    let (mut context, identities) = create_context(other_head_slot);
-    let (origin, certificate) = (&identities[1], &identities[1].certificate);
-    set_head(&mut context, origin, origin_head_slot);
-    context.planner.forced_round = u64::MAX;
-    let key = context.get_receive_key(certificate.key.unit).unwrap();
-    let frame = Uplink::encode(&sign_run(origin), false, &[key]);
-    let mut collector = Collector::new(Arc::new(Authority::new(&[1; 32], 500).build_roster()));
-    (collector.handle_uplink(&mut context, certificate.key.unit, &frame)).unwrap();
-    (0..ROUND_MS).find(|age_ms| {
-        set_slot_age(&mut context, *age_ms);
-        collector.poll(&mut context, &mut Transmitter::default());
-        context.verifications.pop().is_some()
-    })
-}
-
-#[test]
-fn a_run_that_replaces_a_lost_one_does_not_wait_for_the_other_origins() {
-    let usual_age_ms = find_bundle_age_ms(SLOT - 1, SLOT - 1).unwrap();
-    assert!(usual_age_ms > 400, "{usual_age_ms}");
-    assert_eq!(
-        find_bundle_age_ms(SLOT - 4, SLOT - 1),
-        Some(RETRY_WINDOW_MS)
-    );
-    // While all runs are late, more bundles would add to the cause.
-    assert_eq!(find_bundle_age_ms(SLOT - 4, SLOT - 8), Some(usual_age_ms));
-}
-
-#[test]
-fn no_frame_of_a_full_fleet_has_the_receipt_of_another_recent_one() {
-    let frames = (0..1024).flat_map(|unit| (1000..1064).map(move |sequence| (unit, sequence)));
-    let receipts = frames.map(|(unit, sequence)| compute_receipt(UnitId(unit), sequence));
-    assert_eq!(BTreeSet::from_iter(receipts).len(), 1024 * 64);
-}
-
 #[test]
 fn congestion_adds_no_fix_once_the_predicted_cadence_has_risen() {
-    let mut load = Load::new(RadioProfile::default(), Timing { slot_ms: SLOT_MS });
+    let mut load = Load::new(RadioProfile::default(), Timing::from_slot_ms(SLOT_MS));
     for (slot, is_near_flood) in (0..).zip([false, false, false, true]) {
         let clear_ratio = if is_near_flood { 0.8 } else { 1.0 };
         load.update(600, 600, 7.0, [clear_ratio, 0.1], 0.4, is_near_flood);
@@ -161,7 +122,7 @@ fn measure_verification_pause_ms(delay_ms: Ms) -> Option<Ms> {
     let job = take_job(&mut intake, &mut context)?;
     let (duration_ms, verdicts) = ((job.estimate_micros() / 1000) as Ms + delay_ms, job.run());
     set_slot_age(&mut context, duration_ms);
-    intake.handle_verdicts(&mut context, &mut Acceptance::new(&[]), verdicts);
+    intake.handle_verdicts(&mut context, &mut Acceptance::default(), verdicts);
     add_run(&mut intake, &mut context, &identities[2]);
     (0..ROUND_MS).find(|pause_ms| {
         set_slot_age(&mut context, duration_ms + pause_ms);

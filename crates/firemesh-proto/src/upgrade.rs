@@ -12,7 +12,7 @@ use firemesh_log::archive::version_1::{FILE_VERSION, decode_segment};
 use firemesh_log::{RecordSnapshot, Roster, Survey, archive, encode_bundle};
 use firemesh_replica::directory::Directory;
 use firemesh_replica::record_file::load_directory;
-use firemesh_types::{KeyId, Monotonic, ProtocolStatus};
+use firemesh_types::{KeyId, LinkModel, Monotonic, ProtocolStatus};
 
 use crate::{Boot, Input, Output, Protocol, RotatingNode, StateFile, WireFormat};
 
@@ -62,6 +62,10 @@ impl Protocol for UpgradingNode {
 
     fn get_status(&self, now: Monotonic) -> ProtocolStatus {
         self.node.get_status(now)
+    }
+
+    fn export_link_model(&self) -> Option<LinkModel> {
+        self.node.export_link_model()
     }
 
     fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {

@@ -1,7 +1,7 @@
-//! Chains the node's own self-contained runs by checkpoints, and adds its link survey to them.
+//! Chains the node's own self-contained runs by checkpoints, and adds its link survey and extension to them.
 
-use firemesh_log::{Checkpoint, MAX_SPAN_RUN_COUNT, Preamble, Survey};
-use firemesh_types::{Slot, UnitId, UpdateHash};
+use firemesh_log::{Checkpoint, Extension, MAX_SPAN_RUN_COUNT, Preamble, RunReceipt, Survey};
+use firemesh_types::{Slot, UnitHealth, UnitId, UpdateHash};
 
 /// A span ends at the first run after this many slots, however few runs it has.
 const SPAN_SLOT_COUNT: Slot = 61;
@@ -15,6 +15,9 @@ pub struct CheckpointChain {
     span_run_count: usize,
     survey: Survey,
     is_survey_due: bool,
+    /// The newest report that no run has carried, and the least number of slots between two.
+    health: Option<(UnitHealth, u64)>,
+    health_slot: Slot,
 }
 
 impl CheckpointChain {
@@ -22,6 +25,11 @@ impl CheckpointChain {
     pub fn set_survey(&mut self, survey: Survey, is_urgent: bool) {
         self.survey = survey;
         self.is_survey_due |= is_urgent;
+    }
+
+    /// A checkpoint carries `health` once, if `interval_slot_count` slots have passed since the last report.
+    pub fn set_health(&mut self, health: UnitHealth, interval_slot_count: u64) {
+        self.health = Some((health, interval_slot_count));
     }
 
     pub(super) fn get_preamble(&self) -> Option<&Preamble> {
@@ -33,7 +41,14 @@ impl CheckpointChain {
     }
 
     /// `previous_hash` is what the run that ends just before `slot` has signed. `None` starts a segment.
-    pub fn open_run(&mut self, unit: UnitId, slot: Slot, previous_hash: Option<UpdateHash>) {
+    pub fn open_run(
+        &mut self,
+        unit: UnitId,
+        slot: Slot,
+        previous_hash: Option<UpdateHash>,
+        max_used_slot: Option<Slot>,
+        receipts: Vec<RunReceipt>,
+    ) {
         self.span_hashes.extend(previous_hash);
         let checkpoint = if previous_hash.is_none() {
             // Units that start together must not all send their checkpoints together.
@@ -56,6 +71,45 @@ impl CheckpointChain {
         }
         let is_survey_due = std::mem::take(&mut self.is_survey_due) || checkpoint.is_some();
         let survey = is_survey_due.then(|| self.survey.clone());
-        self.preamble = Preamble { checkpoint, survey }.into_boxed();
+        let health = self.health.take_if(|(_, interval_slot_count)| {
+            checkpoint.is_some() && slot.abs_diff(self.health_slot) >= *interval_slot_count
+        });
+        if health.is_some() {
+            self.health_slot = slot;
+        }
+        self.preamble = Preamble {
+            extension: Extension {
+                receipts,
+                health: health.map(|(health, _)| health),
+            },
+            max_used_slot,
+            checkpoint,
+            survey,
+        }
+        .into_boxed();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the slots of the runs with a report, among runs of one slot each.
+    fn list_report_slots(interval_slot_count: u64, last_offer_slot: Slot) -> Vec<Slot> {
+        let mut chain = CheckpointChain::default();
+        Vec::from_iter((1000..1100).filter(|slot| {
+            if *slot <= last_offer_slot {
+                chain.set_health(UnitHealth::default(), interval_slot_count);
+            }
+            let previous_hash = (*slot > 1000).then_some([0; 16]);
+            chain.open_run(UnitId(15), *slot, previous_hash, None, Vec::new());
+            (chain.get_preamble()).is_some_and(|preamble| preamble.extension.health.is_some())
+        }))
+    }
+
+    #[test]
+    fn health_goes_with_checkpoints_within_its_interval_and_is_never_repeated() {
+        assert_eq!(list_report_slots(0, 1040), [1000, 1016, 1032, 1048]);
+        assert_eq!(list_report_slots(40, Slot::MAX), [1000, 1048, 1096]);
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use firemesh_log::bits::{BitReader, BitWriter};
-use firemesh_types::{MAX_UNIT_COUNT, Slot};
+use firemesh_types::{MAX_UNIT_COUNT, Slot, UnitId};
 
 const FIRST_SLOT_ORDER: u32 = 32;
 
@@ -15,16 +15,57 @@ pub struct Coverage {
     pub intervals: Vec<Vec<Range<Slot>>>,
 }
 
+/// Tells how many of some ranges contain a slot.
+pub struct RangeCounter([Vec<Slot>; 2]);
+
+impl RangeCounter {
+    pub fn new(ranges: impl Iterator<Item = Range<Slot>>) -> Self {
+        let ranges = ranges.filter(|range| !range.is_empty());
+        let mut bounds = <[Vec<_>; 2]>::from(ranges.map(|range| (range.start, range.end)).unzip());
+        bounds.iter_mut().for_each(|slots| slots.sort_unstable());
+        Self(bounds)
+    }
+
+    pub fn count(&self, slot: Slot) -> usize {
+        let [start_count, end_count] =
+            (self.0.each_ref()).map(|bounds| bounds.partition_point(|bound| *bound <= slot));
+        start_count - end_count
+    }
+}
+
 impl Coverage {
-    pub fn encode(&self) -> Vec<u8> {
+    /// Returns whether `unit` is held in any of `slots`.
+    pub fn has_unit(&self, unit: UnitId, slots: &Range<Slot>) -> bool {
+        let mut intervals = self.intervals.get(unit.to_index()).into_iter().flatten();
+        intervals.any(|held| held.start < slots.end && slots.start < held.end)
+    }
+
+    /// Extends each unit's outer intervals to the ends of `slots` that are within `margin`, which
+    /// shortens the encoding.
+    pub fn round_outward(&mut self, margin: Slot) {
         let Range { start, end } = self.slots;
-        let mut writer = BitWriter::default();
+        for intervals in &mut self.intervals {
+            if let Some(first) = intervals
+                .first_mut()
+                .filter(|held| held.start <= start + margin)
+            {
+                first.start = start;
+            }
+            if let Some(last) = intervals.last_mut().filter(|held| held.end + margin >= end) {
+                last.end = end;
+            }
+        }
+    }
+
+    pub fn write(&self, writer: &mut BitWriter) {
+        let Range { start, end } = self.slots;
         writer.write_unsigned(FIRST_SLOT_ORDER, start);
         writer.write_unsigned(4, end - start - 1);
         writer.write_unsigned(6, self.intervals.len() as u64);
-        // A large roster has long series of units that are not held.
+        // Most units are held in all slots or in none, and so are their neighbours in the roster.
+        let is_uniform = |intervals: &[_]| is_uniform(intervals, &self.slots);
         for series in
-            (self.intervals).chunk_by(|first, second| first.is_empty() && second.is_empty())
+            (self.intervals).chunk_by(|first, second| first == second && is_uniform(first))
         {
             let intervals = &series[0];
             writer.write_flag(intervals.first().is_some_and(|first| first.start == start));
@@ -36,15 +77,13 @@ impl Coverage {
                 writer.write_unsigned(1, (bound - start).min(end - bound) - 1);
             }
             writer.write_flag(false);
-            if intervals.is_empty() {
+            if is_uniform(intervals) {
                 writer.write_unsigned(0, series.len() as u64 - 1);
             }
         }
-        writer.finish()
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let mut reader = BitReader::new(bytes);
+    pub fn read(reader: &mut BitReader) -> Option<Self> {
         let start = reader.read_unsigned(FIRST_SLOT_ORDER)?;
         let slots = start
             ..start
@@ -54,17 +93,20 @@ impl Coverage {
             (reader.read_unsigned(6)).filter(|count| *count <= MAX_UNIT_COUNT as u64)?;
         let mut intervals = Vec::new();
         while (intervals.len() as u64) < unit_count {
-            intervals.push(read_intervals(&mut reader, &slots)?);
-            if intervals.last()?.is_empty() {
-                let max_count = unit_count - intervals.len() as u64;
-                let count = reader
-                    .read_unsigned(0)
-                    .filter(|count| *count <= max_count)?;
-                intervals.resize(intervals.len() + count as usize, Vec::new());
-            }
+            let of_unit = read_intervals(reader, &slots)?;
+            let max_count = unit_count - intervals.len() as u64;
+            let repeat_count = match is_uniform(&of_unit, &slots) {
+                true => (reader.read_unsigned(0)).filter(|count| *count < max_count)?,
+                false => 0,
+            };
+            intervals.resize(intervals.len() + 1 + repeat_count as usize, of_unit);
         }
         Some(Self { slots, intervals })
     }
+}
+
+fn is_uniform(intervals: &[Range<Slot>], slots: &Range<Slot>) -> bool {
+    intervals.iter().all(|held| held == slots)
 }
 
 fn read_intervals(reader: &mut BitReader, slots: &Range<Slot>) -> Option<Vec<Range<Slot>>> {
@@ -97,8 +139,10 @@ mod tests {
             intervals[index].push(slots.clone());
         }
         let coverage = Coverage { slots, intervals };
-        let bytes = coverage.encode();
+        let mut writer = BitWriter::default();
+        coverage.write(&mut writer);
+        let bytes = writer.finish();
         assert!(bytes.len() < 32, "{} bytes", bytes.len());
-        assert_eq!(Coverage::decode(&bytes), Some(coverage));
+        assert_eq!(Coverage::read(&mut BitReader::new(&bytes)), Some(coverage));
     }
 }

@@ -21,16 +21,30 @@ pub struct Directory {
     proofs: BTreeMap<KeyId, Proof>,
     /// The units that have a certificate with a replacement slot.
     scheduled_units: BTreeSet<UnitId>,
-    /// `None` without GNSS time. Every certificate is then effective, so that replayed frames
+    /// `None` without GNSS time or a neighbour's answer. Every certificate is then effective, so that replayed frames
     /// cannot bring a replaced key back.
     slot: Option<Slot>,
     /// From GNSS or the neighbours, and 0 before either. It decides only what is shown.
     estimated_slot: Slot,
-    /// The XOR of the fingerprints of all first certificates.
-    first_certificate_checksum: u64,
+    /// The number of first certificates, and the XOR of their fingerprints.
+    first_certificate_summary: (u32, u64),
+    /// The net of the node's radio.
+    net: Option<String>,
+    /// By unit: true if its effective certificate names another net.
+    imported_flags: Vec<bool>,
+    /// How much later than others the head of an imported unit is silent, because gateways skip runs.
+    pub import_delay_slot_count: Slot,
 }
 
 impl Directory {
+    /// `net` is that of the node's radio.
+    pub fn new(net: Option<String>) -> Self {
+        Self {
+            net,
+            ..Self::default()
+        }
+    }
+
     /// One more than the highest known unit index.
     pub fn get_unit_count(&self) -> usize {
         self.current_epochs.len()
@@ -56,8 +70,8 @@ impl Directory {
         &self.revoked_epochs
     }
 
-    pub fn get_first_certificate_checksum(&self) -> u64 {
-        self.first_certificate_checksum
+    pub fn get_first_certificate_summary(&self) -> (u32, u64) {
+        self.first_certificate_summary
     }
 
     /// By increasing epoch.
@@ -80,6 +94,11 @@ impl Directory {
         *self.trusted_kinds.get(unit.to_index())?
     }
 
+    /// Returns false unless the unit's current certificate is trusted.
+    pub fn is_long_range(&self, unit: UnitId) -> bool {
+        (self.get_trusted_kind(unit)).is_some_and(UnitKind::is_long_range)
+    }
+
     pub fn is_current(&self, key: KeyId) -> bool {
         self.get_current_epoch(key.unit) == Some(key.epoch)
     }
@@ -89,6 +108,32 @@ impl Directory {
             .map(UnitId)
             .zip(&self.current_epochs)
             .filter_map(|(unit, epoch)| epoch.and(Some(unit)))
+    }
+
+    pub fn set_net(&mut self, net: &Option<String>) {
+        if self.net != *net {
+            self.net.clone_from(net);
+            (0..self.get_unit_count())
+                .for_each(|index| self.update_current_epoch(UnitId(index as u16)));
+        }
+    }
+
+    /// Returns whether the unit is on another net, so that only a gateway brings its runs.
+    pub fn is_imported(&self, unit: UnitId) -> bool {
+        self.imported_flags.get(unit.to_index()) == Some(&true)
+    }
+
+    /// Returns whether a gap in the unit's runs is normal.
+    pub fn is_thinned(&self, unit: UnitId) -> bool {
+        self.import_delay_slot_count > 0 && self.is_imported(unit)
+    }
+
+    /// Returns the unit's silence cutoff, where `cutoff` is that of the node's own net.
+    pub fn to_unit_cutoff(&self, unit: UnitId, cutoff: Slot) -> Slot {
+        match self.is_thinned(unit) {
+            true => cutoff.saturating_sub(self.import_delay_slot_count),
+            false => cutoff,
+        }
     }
 
     pub fn get_proof(&self, key: KeyId) -> Option<&Proof> {
@@ -163,7 +208,8 @@ impl Directory {
         };
         certificates.insert(index, certificate);
         if key.epoch == 0 {
-            self.first_certificate_checksum ^= fingerprint;
+            self.first_certificate_summary.0 += 1;
+            self.first_certificate_summary.1 ^= fingerprint;
         }
         self.update_current_epoch(key.unit);
         self.find_effective_key(key.unit) == Some(key)
@@ -222,12 +268,16 @@ impl Directory {
         self.certificates.resize(unit_count, SmallVec::new());
         self.current_epochs.resize(unit_count, None);
         self.trusted_kinds.resize(unit_count, None);
+        self.imported_flags.resize(unit_count, false);
         &mut self.certificates[unit.to_index()]
     }
 
     fn update_current_epoch(&mut self, unit: UnitId) {
         self.get_certificates_mut(unit);
-        let epoch = self.find_effective_key(unit).map(|key| key.epoch);
+        let key = self.find_effective_key(unit);
+        self.imported_flags[unit.to_index()] = (key.and_then(|key| self.get_certificate(key)))
+            .is_some_and(|certificate| certificate.net != self.net);
+        let epoch = key.map(|key| key.epoch);
         let revoked_epoch = self.revoked_epochs.get(&unit).copied();
         self.current_epochs[unit.to_index()] = epoch.filter(|_| epoch > revoked_epoch);
         self.trusted_kinds[unit.to_index()] = (self.get_current(unit))

@@ -2,14 +2,15 @@
 //! they take 7 kB a second for 600 units.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use firemesh_log::archive::TimeMark;
-use firemesh_log::{Bundle, BundleHeader, SimulationCache, archive, decode_bundle_header};
+use firemesh_log::{Bundle, BundleHeader, Run, SimulationCache, archive, decode_bundle_header};
 use firemesh_types::{KeyId, Slot, UnitId};
 
 use crate::coverage_index::CoverageIndex;
+use crate::directory::Directory;
 use crate::item::encode_bundle_item;
 use crate::parameters::*;
 use crate::timing::Timing;
@@ -19,16 +20,15 @@ pub struct History {
     pub coverage: CoverageIndex,
     /// Earlier bundles have expired.
     pub oldest_slot: Slot,
-    timing: Timing,
+    pub(crate) timing: Timing,
     /// Bundle items by slot.
     items: BTreeMap<Slot, Vec<Arc<[u8]>>>,
     byte_count: usize,
     /// Each file is named by the slot in which it was begun.
     segments: BTreeSet<Slot>,
     open_segment: Option<Slot>,
-    /// The files of earlier boots, and those of a time that a jump back may have abandoned.
-    stored_segments: BTreeSet<Slot>,
-    suspended_segments: BTreeSet<Slot>,
+    /// The files from before a jump back, until they are marked.
+    suspended_segments: Option<BTreeSet<Slot>>,
     /// Each unit's newest bundle item in the files of earlier boots that are of no abandoned time.
     stored_heads: BTreeMap<UnitId, (Slot, Arc<[u8]>)>,
     /// The files of earlier boots that are still to be read, oldest first.
@@ -51,8 +51,7 @@ impl History {
             items: BTreeMap::new(),
             byte_count: 0,
             unread: segments.iter().copied().collect(),
-            stored_segments: segments.clone(),
-            suspended_segments: BTreeSet::new(),
+            suspended_segments: None,
             stored_heads: BTreeMap::new(),
             segments,
             open_segment: None,
@@ -89,14 +88,33 @@ impl History {
         })
     }
 
-    pub fn add_coverage(&mut self, current_slot: Slot, cadence: Slot, bundle: &Bundle) {
-        let slot = bundle.slot();
-        // A silent unit's head says nothing of which units the node was connected to.
-        if slot >= self.timing.get_silence_cutoff(current_slot) {
-            for run in bundle.runs() {
-                let slots = run.updates[0].slot()..slot + 1;
-                (self.coverage).insert_run(run.certificate.key.unit, slots, 2 * cadence - 1, true);
-            }
+    /// Returns those of `slots` that have a bundle.
+    pub fn iter_slots(&self, slots: Range<Slot>) -> impl DoubleEndedIterator<Item = Slot> {
+        let slots = slots.start..slots.end.max(slots.start);
+        self.items.range(slots).map(|(slot, _)| *slot)
+    }
+
+    pub fn has_slot(&self, slot: Slot) -> bool {
+        self.items.contains_key(&slot)
+    }
+
+    /// Only a bundle that `is_live` shows that its units have returned. A hole of under two
+    /// `signing_interval`s, in slots, is a lost run.
+    pub fn add_coverage(
+        &mut self,
+        bundle: &Bundle,
+        signing_interval: Slot,
+        is_live: bool,
+        directory: &Directory,
+    ) {
+        let is_covered = |run: &&Run| !directory.is_thinned(run.certificate.key.unit);
+        for run in bundle.runs().iter().filter(is_covered) {
+            let (unit, slots) = (
+                run.certificate.key.unit,
+                run.updates[0].slot()..bundle.slot() + 1,
+            );
+            let max_hole_length = 2 * signing_interval * self.timing.recent_stride - 1;
+            (self.coverage).insert_run(unit, slots, max_hole_length, is_live);
         }
     }
 
@@ -172,17 +190,9 @@ impl History {
         }
     }
 
-    /// Returns each unit's newest bundle item of the earlier boots, and forgets them if `is_last_call`.
-    pub fn list_stored_heads(&mut self, is_last_call: bool) -> Vec<(UnitId, Slot, Arc<[u8]>)> {
-        let heads = match is_last_call {
-            true => std::mem::take(&mut self.stored_heads),
-            false => self.stored_heads.clone(),
-        };
-        Vec::from_iter(
-            heads
-                .into_iter()
-                .map(|(unit, (slot, item))| (unit, slot, item)),
-        )
+    /// Returns each unit's newest bundle item of the earlier boots, with its slot.
+    pub(crate) fn take_stored_heads(&mut self) -> BTreeMap<UnitId, (Slot, Arc<[u8]>)> {
+        std::mem::take(&mut self.stored_heads)
     }
 
     /// Keeps the newest files and their bundles however old they look, so that neither an outage of the
@@ -221,8 +231,9 @@ impl History {
         self.unread.retain(|segment| *segment < first_slot);
         self.open_segment.take_if(|segment| *segment >= first_slot);
         // A later file may take the name.
-        self.stored_segments.split_off(&first_slot);
-        self.suspended_segments.split_off(&first_slot);
+        if let Some(suspended) = &mut self.suspended_segments {
+            suspended.split_off(&first_slot);
+        }
         for segment in self.segments.split_off(&first_slot) {
             outputs.push(mark_segment(segment, correction_slot));
             outputs.push(Output::Remove(StateFile::History(segment)));
@@ -230,41 +241,25 @@ impl History {
     }
 
     /// Call it when time has stepped back. The next bundle begins a file, so that none holds two times.
-    pub fn suspend_segments(&mut self, start_slot: Slot) {
+    pub(crate) fn suspend_segments(&mut self) {
         self.open_segment = None;
-        let segments = self.segments.range(self.get_first_segment(start_slot)..);
-        self.suspended_segments.extend(segments);
+        self.suspended_segments = Some(self.segments.clone());
     }
 
-    /// Call it when the step is confirmed. A later boot takes the marked files as evidence of forks, and no heads from them.
-    pub fn mark_suspended_segments(&mut self, correction_slot: Slot, outputs: &mut Vec<Output>) {
-        let suspended = std::mem::take(&mut self.suspended_segments);
-        let segments = suspended.intersection(&self.segments);
-        outputs.extend(segments.map(|segment| mark_segment(*segment, correction_slot)));
-    }
-
-    /// As `mark_suspended_segments`, for a step between the last boot and this one.
-    pub fn mark_stored_segments(
-        &self,
-        start_slot: Slot,
-        correction_slot: Slot,
-        outputs: &mut Vec<Output>,
-    ) {
-        let stored = self
-            .stored_segments
-            .range(self.get_first_segment(start_slot)..);
-        let segments = stored.filter(|segment| self.segments.contains(segment));
-        outputs.extend(segments.map(|segment| mark_segment(*segment, correction_slot)));
-    }
-
-    /// Call it with either of those two. The files that have expired cannot be marked, so one that
-    /// holds only the mark follows them into the archive, unless one of the corrected time may be there.
-    pub fn mark_archive(
-        &self,
+    /// Call it once the heads are stored. A later boot takes the marked files as evidence of forks, and no heads from them.
+    /// The files that have expired cannot be marked, so one that holds only the mark follows them into
+    /// the archive, unless one of the corrected time may be there.
+    pub(crate) fn mark_suspended_segments(
+        &mut self,
         current_slot: Slot,
         correction_slot: Slot,
         outputs: &mut Vec<Output>,
     ) {
+        let Some(suspended) = self.suspended_segments.take() else {
+            return;
+        };
+        let segments = suspended.intersection(&self.segments);
+        outputs.extend(segments.map(|segment| mark_segment(*segment, correction_slot)));
         if current_slot < correction_slot + self.timing.count_slots(HISTORY_MS)
             && let Some(segment) = (correction_slot..).find(|slot| !self.segments.contains(slot))
         {
@@ -284,7 +279,7 @@ impl History {
         correction_slot: Slot,
         outputs: &mut Vec<Output>,
     ) {
-        self.suspended_segments.clear();
+        self.suspended_segments = None;
         self.open_segment = None;
         self.append_entry(
             current_slot,
@@ -292,11 +287,6 @@ impl History {
             outputs,
         );
         self.open_segment = None;
-    }
-
-    /// Returns the least name of a file that was open in `slot`.
-    fn get_first_segment(&self, slot: Slot) -> Slot {
-        slot.saturating_sub(self.timing.count_slots(HISTORY_SEGMENT_MS))
     }
 
     fn insert_item(&mut self, slot: Slot, item: Arc<[u8]>) {
@@ -331,7 +321,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "the bundle has expired")]
     fn a_bundle_is_held_after_32_minutes_of_operation() {
-        let timing = Timing { slot_ms: 500 };
+        let timing = Timing::from_slot_ms(500);
         let is_held_after = |minute_count: Ms| {
             let mut history = History::new(timing, &[]);
             for slot in 0..timing.count_slots(minute_count * 60_000) {

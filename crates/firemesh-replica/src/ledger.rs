@@ -1,14 +1,13 @@
 //! Each unit's head and latest runs, and the test of every new run against them.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
 use firemesh_log::{Checkpoint, MAX_SPAN_RUN_COUNT, Run};
 use firemesh_types::{KeyId, Slot, UnitId, UpdateHash, mix_pair, prefetch};
 
 use crate::directory::Directory;
-use crate::item::ItemId;
+use crate::item::{ItemId, split_bundle_item};
 
 /// A whole span, its checkpoint, and the runs that can overtake a late one.
 const DEPTH: usize = MAX_SPAN_RUN_COUNT + 4;
@@ -19,10 +18,12 @@ pub(crate) const MAX_LAG: u64 = 1 << 24;
 #[derive(Clone)]
 pub struct Head {
     pub key: KeyId,
+    /// When the run was made, by the node's time: `signed_slot` less the age offset of `item`.
     pub slot: Slot,
-    /// The slot of the key's first head under the node's present time.
-    pub first_slot: Slot,
-    /// When a neighbour sent it without a shift, or else 0.
+    pub signed_slot: Slot,
+    /// From [`Run::get_max_used_slot`].
+    pub max_used_slot: Slot,
+    /// When a neighbour sent it without an age offset, or else 0.
     pub received_slot: Slot,
     pub run_length: u8,
     pub hash: UpdateHash,
@@ -31,6 +32,20 @@ pub struct Head {
 }
 
 impl Head {
+    pub fn new(run: &Run, item: Arc<HeadItem>) -> Self {
+        let signed_slot = run.head().slot();
+        Self {
+            key: run.certificate.key,
+            slot: signed_slot.saturating_sub(split_bundle_item(&item.bytes).0),
+            signed_slot,
+            max_used_slot: run.get_max_used_slot(),
+            received_slot: 0,
+            run_length: run.updates.len() as u8,
+            hash: *run.head().hash(),
+            item,
+        }
+    }
+
     /// Any run of a later key is later.
     pub(crate) fn get_order(&self) -> (u16, Slot) {
         (self.key.epoch, self.slot)
@@ -66,8 +81,6 @@ pub struct Ledger {
     reports: BTreeMap<UnitId, Head>,
     /// By unit, then by increasing slot.
     runs: Vec<VecDeque<RunSummary>>,
-    /// For each head of a time that was behind: the higher slots that its key signed before it.
-    superseded_slots: BTreeMap<KeyId, Range<Slot>>,
 }
 
 struct RunSummary {
@@ -96,8 +109,14 @@ impl Ledger {
     }
 
     /// Returns the reports, and the heads before `cutoff`.
-    pub fn iter_silent_heads(&self, cutoff: Slot) -> impl Iterator<Item = &Head> {
-        (self.iter_heads().filter(move |head| head.slot < cutoff)).chain(self.reports.values())
+    pub fn iter_silent_heads(
+        &self,
+        cutoff: Slot,
+        directory: &Directory,
+    ) -> impl Iterator<Item = &Head> {
+        let is_silent =
+            move |head: &&Head| head.slot < directory.to_unit_cutoff(head.key.unit, cutoff);
+        (self.iter_heads().filter(is_silent)).chain(self.reports.values())
     }
 
     pub(crate) fn set_report(&mut self, report: Head) {
@@ -129,47 +148,10 @@ impl Ledger {
         self.heads[index] = Some(head);
     }
 
-    /// Forgets the unit's head and runs.
-    pub fn remove_unit(&mut self, unit: UnitId) {
-        self.heads.get_mut(unit.to_index()).map(Option::take);
-        self.reports.remove(&unit);
-        self.runs.get_mut(unit.to_index()).map(std::mem::take);
-    }
-
-    /// Forgets the heads above `slot`, which were accepted under a time that was ahead.
-    pub fn remove_heads_after(&mut self, slot: Slot) {
-        self.superseded_slots.clear();
+    /// Call it when time has jumped back to `slot`. The runs of the two times are compared in the history.
+    pub(crate) fn remove_runs(&mut self, slot: Slot) {
         self.reports.retain(|_, report| report.slot <= slot);
-        for head in &mut self.heads {
-            head.take_if(|head| head.slot > slot);
-        }
-        self.runs
-            .iter_mut()
-            .for_each(|runs| runs.retain(|run| run.slot <= slot));
-    }
-
-    /// Call it in `current_slot`, when a step back by `step_slots` to `correction_slot` is undone.
-    /// A head that was signed in between is newer than the runs up to `step_slots` above it, except those
-    /// in slots that the time in between has reached, which may be later runs that this node has missed.
-    pub fn supersede_earlier_runs(
-        &mut self,
-        correction_slot: Slot,
-        step_slots: Slot,
-        current_slot: Slot,
-    ) {
-        // The step has removed the heads from this slot on.
-        let first_slot = correction_slot + 2;
-        let last_reached_slot = (current_slot + 1).saturating_sub(step_slots);
-        for head in (self.heads.iter().flatten()).filter(|head| head.slot >= first_slot) {
-            // `step_slots` is rounded up.
-            let end = (head.slot + step_slots.saturating_sub(1)).min(current_slot);
-            let start = head.slot.max(last_reached_slot) + 1;
-            (self.superseded_slots).insert(head.key, start..end);
-        }
-    }
-
-    pub fn is_superseded(&self, key: KeyId, slot: Slot) -> bool {
-        (self.superseded_slots.get(&key)).is_some_and(|slots| slots.contains(&slot))
+        self.runs.clear();
     }
 
     /// Returns the number of units with a head, and the weighted sum of the silent heads' ages. The
@@ -180,6 +162,7 @@ impl Ledger {
             .iter_heads()
             .filter(|head| directory.is_current(head.key)))
         .fold((0, 0), |(count, sum), head| {
+            let cutoff = directory.to_unit_cutoff(head.key.unit, cutoff);
             (count + 1, sum + head.compute_lag(cutoff))
         })
     }

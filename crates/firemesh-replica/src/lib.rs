@@ -1,5 +1,6 @@
 //! A node's verified state: keys, records, the picture and the history. It has no radio state.
 
+mod age_offsets;
 pub mod checkpoints;
 pub mod coverage;
 pub mod coverage_index;
@@ -8,6 +9,7 @@ pub mod history;
 mod hop_keyring;
 pub mod item;
 pub mod ledger;
+pub mod messages;
 pub mod own_log;
 pub mod parameters;
 pub mod picture;

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use firemesh_clock::{JITTER_MICROS, JUMP_LIMIT_MICROS};
 use firemesh_log::{
-    HashedUpdate, Identity, MAX_RUN_LENGTH, Scheme, Signer, Survey, Update, VerifiedBundle,
+    HashedUpdate, Identity, MAX_RUN_LENGTH, RunReceipt, Scheme, Signer, Survey, Update,
+    VerifiedBundle,
 };
 use firemesh_types::{
-    FeedEvent, Fix, GnssEpoch, Monotonic, Report, SigningState, Slot, TimeBase, UnixMs, UpdateHash,
+    FeedEvent, Fix, GnssEpoch, GnssFix, Monotonic, Report, SigningState, Slot, TimeBase,
+    UnitHealth, UnitKind, UnixMs,
 };
 
 use crate::checkpoints::CheckpointChain;
@@ -24,6 +26,8 @@ pub struct OwnLog {
     report: Report,
     /// Serves while the fix of `report` lies after the slot.
     previous_report: Report,
+    /// A repeater's configured position. It replaces the receiver's in every update.
+    fixed_position: Option<GnssFix>,
     /// The last that the receiver gave, also before the clock was set or in an ignored epoch, and
     /// when it was read.
     last_read_fix: Option<(Fix, Monotonic)>,
@@ -48,6 +52,7 @@ impl OwnLog {
             identity,
             report: Report::default(),
             previous_report: Report::default(),
+            fixed_position: None,
             last_read_fix: None,
             delay_ms: 0,
             last_epoch_ms: 0,
@@ -67,9 +72,28 @@ impl OwnLog {
         self.checkpoints.set_survey(survey, is_urgent);
     }
 
+    /// A checkpoint carries `health`, at most once in `interval_slot_count` slots.
+    pub fn set_health(&mut self, health: UnitHealth, interval_slot_count: u64) {
+        self.checkpoints.set_health(health, interval_slot_count);
+    }
+
+    pub fn set_fixed_position(&mut self, position: GnssFix) {
+        self.fixed_position = Some(position);
+    }
+
+    /// Returns `None` once a rotation has changed the kind.
+    pub(super) fn get_fixed_position(&self) -> Option<GnssFix> {
+        (self.fixed_position).filter(|_| self.identity.certificate.kind == UnitKind::Repeater)
+    }
+
     /// The updates of the newest run, oldest first, in consecutive slots.
     pub fn get_segment(&self) -> &[HashedUpdate] {
         &self.segment
+    }
+
+    /// Returns the last slot that the node has used, if it is after `slot`, and otherwise 0.
+    pub(super) fn get_max_used_slot(&self, slot: Slot) -> Slot {
+        self.signer.get_max_used_slot(slot).unwrap_or(0)
     }
 
     pub fn get_fix(&self) -> Option<&Fix> {
@@ -88,6 +112,10 @@ impl OwnLog {
         } else {
             SigningState::WaitingForCounter
         }
+    }
+
+    pub fn get_last_signed(&self) -> Option<&VerifiedBundle> {
+        self.signed.as_ref()
     }
 
     /// Signs the newest update, or returns its cached signature.
@@ -129,11 +157,6 @@ impl OwnLog {
         self.end_segment();
         (self.report, self.previous_report) = Default::default();
         self.last_epoch_ms = 0;
-    }
-
-    /// Returns whether `hash` is of the update that was signed last.
-    pub fn is_last_signed(&self, hash: &UpdateHash) -> bool {
-        (self.signed.as_ref()).is_some_and(|bundle| bundle.runs()[0].head().hash() == hash)
     }
 
     /// Takes every epoch, even one that arrives before the clock is set.
@@ -218,9 +241,11 @@ impl OwnLog {
     }
 
     /// Appends the update of `slot`, unless it exists or the slot is not durably reserved.
+    /// It calls `take_receipts` if the update begins a run that may be signed.
     pub(super) fn make_update(
         &mut self,
         slot: Slot,
+        take_receipts: impl FnOnce() -> Vec<RunReceipt>,
         outputs: &mut Vec<Output>,
     ) -> Option<HashedUpdate> {
         let head = self.segment.last();
@@ -238,12 +263,18 @@ impl OwnLog {
                 self.identity.certificate.key.unit,
                 slot,
                 signed_head.map(|head| head.hash),
+                self.signer.get_max_used_slot(slot),
+                (!self.is_withheld).then(take_receipts).unwrap_or_default(),
             );
         }
         if previous.is_none() {
             self.segment.clear();
         }
         let incident = &self.identity.incident;
+        if let Some(position) = self.get_fixed_position() {
+            let fix = Fix::quantize(incident.to_start_ms(slot), &position);
+            self.report = Report { fix, has_fix: true };
+        }
         // After time was corrected backwards, the last fix is in the future and must not be sent.
         let is_past = |report: &Report| {
             (report.fix).is_none_or(|fix| fix.time_ms < incident.to_start_ms(slot + 1))

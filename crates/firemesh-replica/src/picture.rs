@@ -3,20 +3,18 @@
 //! After a restart, each unit's stored entry is a lower bound. It is exact on an intact disk. A
 //! disk can be old without a sign of it, so updates from before the boot are held back as well.
 //!
-//! When time steps back, the entries of the abandoned time move with it, so that their ages stay
-//! true. They are flagged like stored ones. Their signed slots remain the lower bound until the new
-//! time is confirmed, or a spoofed receiver would let replays move them backwards.
+//! A later slot replaces an entry. An earlier one does only after its signer's time has jumped back.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 
+use firemesh_clock::{AgeOffset, AgeStep, OffsetSource};
 use firemesh_log::HashedUpdate;
 use firemesh_types::{
-    FeedEvent, KeyId, PictureEntry, Report, Slot, Suspicion, Trust, UnitId, UnixMs, UpdateHash,
-    prefetch,
+    FeedEvent, KeyId, Ms, PictureEntry, Report, Slot, Suspicion, Trust, UnitId, UnixMs, prefetch,
 };
 
 use crate::Output;
+use crate::age_offsets::{AgeOffsets, UpdateId};
 
 /// Faster than any aircraft on a fire.
 const MAX_SPEED_MPS: f64 = 250.0;
@@ -25,16 +23,19 @@ const JUMP_TOLERANCE_M: f64 = 200.0;
 const MAX_RESTART_COUNT: u8 = 4;
 /// How long a suspicion stays, and how long a restart counts.
 const SUSPICION_MS: i64 = 60_000;
+/// A lead that falls by less stays, so that jitter causes no feed event.
+const LEAD_HYSTERESIS_MS: Ms = 50;
 
 pub struct Picture {
     units: Vec<Option<ShownUnit>>,
     /// An earlier boot may have shown any slot below this one, so an older update becomes a
     /// unit's first entry only when the protocol releases it.
     first_safe_slot: Slot,
-    /// A stored entry above this slot was accepted under a wrong time, and bounds nothing.
-    max_stored_slot: Slot,
     held_back: BTreeSet<UnitId>,
     is_catching_up: bool,
+    pub(super) age_offsets: AgeOffsets,
+    /// What each key's newest run names, if its signer's time has jumped back.
+    pub(super) max_used_slots: BTreeMap<KeyId, Slot>,
 }
 
 #[derive(Clone, Copy)]
@@ -43,15 +44,12 @@ struct ShownUnit {
     restart_count: u8,
     /// When `restart_count` and the suspicion expire.
     expiry_ms: UnixMs,
-    /// `Some` for an entry of this boot that has moved with the time: by how many slots it precedes
-    /// its signed one.
-    shift: Option<Slot>,
-    /// The lowest slot that may replace a moved entry.
-    min_slot: Slot,
-    /// The last confirmed step has moved the entry.
-    is_of_last_step: bool,
-    /// `Some` for an entry of the picture file: the part of `shift` by which this boot's time is behind the last boot's.
-    boot_shift: Option<Slot>,
+    /// How far the unit's time was ahead of the node's at its last update.
+    lead_ms: Ms,
+    /// The node received the update while it was new.
+    is_timed: bool,
+    /// The unit has signed a newer update in an earlier slot.
+    is_superseded: bool,
 }
 
 impl ShownUnit {
@@ -60,17 +58,16 @@ impl ShownUnit {
             entry,
             restart_count: 0,
             expiry_ms: 0,
-            shift: None,
-            min_slot: 0,
-            is_of_last_step: false,
-            boot_shift: None,
+            lead_ms: 0,
+            is_timed: false,
+            is_superseded: false,
         }
     }
 
     /// Returns whether `update` is too old to replace the entry. A stored entry's own update confirms it.
     fn supersedes(&self, update: &HashedUpdate) -> bool {
         let min_slot = self.entry.sequence + u64::from(!self.entry.is_from_before_restart);
-        update.slot() < min_slot.max(self.min_slot) || self.has_moved(update)
+        update.slot() < min_slot && !self.is_superseded
     }
 
     /// Returns whether `update` would remove the position, which no other key's entry may carry.
@@ -79,23 +76,6 @@ impl ShownUnit {
             && self.entry.report.fix.is_some()
             && update.update().report.fix.is_none()
     }
-
-    /// A stored entry's shift may rest on the wall clock, so the same update without it may replace the entry.
-    fn has_moved(&self, update: &HashedUpdate) -> bool {
-        self.shift > Some(0)
-            && *update.hash() == self.entry.hash
-            && (self.boot_shift.is_none() || self.min_slot > 0)
-    }
-
-    fn set_shift(&mut self, shift: Slot, slot_ms: u32, outputs: &mut Vec<Output>) {
-        let change = self.shift.replace(shift).unwrap_or(0) as i64 - shift as i64;
-        self.entry.sequence = self.entry.sequence.saturating_add_signed(change);
-        if let Some(fix) = &mut self.entry.report.fix {
-            fix.time_ms = fix.time_ms.saturating_add(change * i64::from(slot_ms));
-        }
-        (self.entry.is_from_before_restart, self.expiry_ms) = (true, 0);
-        outputs.push(Output::Feed(FeedEvent::Restored(self.entry)));
-    }
 }
 
 impl Default for Picture {
@@ -103,9 +83,10 @@ impl Default for Picture {
         Self {
             units: Vec::new(),
             first_safe_slot: Slot::MAX,
-            max_stored_slot: Slot::MAX,
             held_back: BTreeSet::new(),
             is_catching_up: true,
+            age_offsets: AgeOffsets::default(),
+            max_used_slots: BTreeMap::new(),
         }
     }
 }
@@ -143,143 +124,156 @@ impl Picture {
         })
     }
 
-    pub(super) fn set_boot_slot(&mut self, boot_slot: Slot, is_gnss_time: bool) {
-        // The earlier boot accepted updates one slot ahead of its time.
-        self.first_safe_slot = boot_slot + 2;
-        if is_gnss_time {
-            self.max_stored_slot = self.first_safe_slot;
-        }
+    pub(super) fn set_first_safe_slot(&mut self, slot: Slot) {
+        self.first_safe_slot = slot;
     }
 
-    /// Takes an entry of the picture file, which the last boot has moved back by `shift`.
-    pub(super) fn restore_stored_entry(
+    /// Call it before showing a key's newest run, of `slot`. It replaces an entry of a later slot if it is
+    /// the first to name `max_used_slot`, which covers that entry, or if the entry is after `max_slot`.
+    pub(super) fn supersede_entry(
         &mut self,
-        entry: PictureEntry,
-        trust: Trust,
-        shift: Slot,
-        slot_ms: u32,
-        outputs: &mut Vec<Output>,
+        key: KeyId,
+        slot: Slot,
+        max_used_slot: Slot,
+        max_slot: Slot,
     ) {
-        self.restore_entry(entry, trust, outputs);
-        if let Some(shown) = self.get_unit_mut(entry.key.unit) {
-            shown.boot_shift = Some(0);
-            if shift > 0 {
-                shown.set_shift(shift, slot_ms, outputs);
-            }
+        let previous = match max_used_slot {
+            0 => self.max_used_slots.remove(&key),
+            _ => self.max_used_slots.insert(key, max_used_slot),
+        };
+        if let Some(Some(shown)) = self.units.get_mut(key.unit.to_index()) {
+            let sequence = shown.entry.sequence;
+            let is_named = max_used_slot >= sequence && Some(max_used_slot) > previous;
+            shown.is_superseded |= sequence > slot && (is_named || sequence > max_slot);
         }
     }
 
-    /// Holds the stored entries from `start_slot` on `slot_count` before their slots of the last boot.
-    pub(super) fn shift_stored_entries(
-        &mut self,
-        start_slot: Slot,
-        slot_count: Slot,
-        slot_ms: u32,
-        outputs: &mut Vec<Output>,
-    ) {
-        for shown in self.units.iter_mut().flatten() {
-            let Some(previous) = shown.boot_shift else {
-                continue;
-            };
-            let slot = shown.entry.sequence.saturating_add(previous);
-            let boot_shift = slot_count.min(slot);
-            if slot >= start_slot && boot_shift != previous {
-                let shift = shown.shift.unwrap_or(0).saturating_sub(previous) + boot_shift;
-                (shown.boot_shift, shown.is_of_last_step) = (Some(boot_shift), boot_shift > 0);
-                shown.set_shift(shift, slot_ms, outputs);
-            }
-        }
-    }
-
-    /// Selects for `undo_confirmed_shift` the stored entries that the last boot has moved by `slot_count`.
-    pub(super) fn select_stored_entries(&mut self, slot_count: Slot) {
-        for shown in self.units.iter_mut().flatten() {
-            if shown.boot_shift.is_some() {
-                shown.is_of_last_step = shown.shift >= Some(slot_count.saturating_sub(1));
-            }
-        }
-    }
-
-    /// Returns the present slot of each entry that has moved with the time.
-    pub(super) fn list_moved_entries(&self) -> Vec<(UnitId, UpdateHash, Slot)> {
-        let moved = (self.units.iter().flatten()).filter(|shown| shown.shift.is_some());
+    /// Returns the part of `max_used_slots` that describes the entries, whose file lacks it.
+    pub(super) fn list_max_used_slots(&self) -> Vec<(KeyId, Slot)> {
+        let is_shown = |(key, slot): &(KeyId, Slot)| {
+            (self.get_lower_bound(key.unit)).is_some_and(|shown| {
+                !shown.is_superseded && shown.entry.key == *key && shown.entry.sequence < *slot
+            })
+        };
         Vec::from_iter(
-            moved.map(|ShownUnit { entry, .. }| (entry.key.unit, entry.hash, entry.sequence)),
+            self.max_used_slots
+                .iter()
+                .map(|(key, slot)| (*key, *slot))
+                .filter(is_shown),
         )
     }
 
+    /// Call it after showing an update of `slot` that has arrived while it was new.
+    pub(super) fn set_lead(
+        &mut self,
+        unit: UnitId,
+        slot: Slot,
+        lead_ms: Ms,
+        outputs: &mut Vec<Output>,
+    ) {
+        if let Some(Some(shown)) = self.units.get_mut(unit.to_index())
+            && shown.entry.sequence == slot
+        {
+            shown.is_timed = true;
+            if !(shown.lead_ms - LEAD_HYSTERESIS_MS..=shown.lead_ms).contains(&lead_ms) {
+                shown.lead_ms = lead_ms;
+                self.publish_age_offset(unit, outputs);
+            }
+        }
+    }
+
+    pub(super) fn iter_update_ids(&self) -> impl Iterator<Item = UpdateId> {
+        (self.units.iter().flatten()).map(|shown| (shown.entry.key.unit, shown.entry.sequence))
+    }
+
+    /// `heads` are the other updates that the node holds.
+    pub(super) fn apply_step(
+        &mut self,
+        step: AgeStep,
+        heads: impl Iterator<Item = UpdateId>,
+        outputs: &mut Vec<Output>,
+    ) {
+        let source = OffsetSource::Measured;
+        for ShownUnit { entry, .. } in (self.units.iter().flatten()).filter(|shown| shown.is_timed)
+        {
+            (self.age_offsets).add_offset(
+                (entry.key.unit, entry.sequence),
+                AgeOffset { ms: 0, source },
+            );
+        }
+        let ids = Vec::from_iter(self.iter_update_ids());
+        (ids.iter().copied().chain(heads))
+            .for_each(|id| self.age_offsets.add_offset(id, AgeOffset::default()));
+        self.age_offsets.apply_step(step);
+        (ids.into_iter()).for_each(|(unit, _)| self.publish_age_offset(unit, outputs));
+    }
+
+    pub(super) fn publish_age_offset(&mut self, unit: UnitId, outputs: &mut Vec<Output>) {
+        if let Some(Some(ShownUnit { entry, lead_ms, .. })) = self.units.get_mut(unit.to_index()) {
+            let offset_ms =
+                self.age_offsets.get_offset_ms((unit, entry.sequence)) as u64 + *lead_ms as u64;
+            if std::mem::replace(&mut entry.age_offset_ms, offset_ms) != offset_ms {
+                outputs.push(Output::Feed(FeedEvent::AgeOffsetSet { unit, offset_ms }));
+            }
+        }
+    }
+
+    fn replace_entry(&mut self, mut shown: ShownUnit, outputs: &mut Vec<Output>) {
+        let (unit, slot) = (shown.entry.key.unit, shown.entry.sequence);
+        if let Some(before) = *self.get_unit_mut(unit) {
+            shown.lead_ms = before.lead_ms;
+            shown.entry.age_offset_ms = before.entry.age_offset_ms;
+            // The unit's signer dates a fix of an abandoned time anew, so an equal one is the same.
+            if !shown.entry.report.has_fix
+                && shown.entry.report.fix.is_some()
+                && shown.entry.report.fix == before.entry.report.fix
+            {
+                (self.age_offsets).copy_offset((unit, before.entry.sequence), (unit, slot));
+            }
+        }
+        *self.get_unit_mut(unit) = Some(shown);
+        outputs.push(Output::Feed(match shown.entry.is_from_before_restart {
+            true => FeedEvent::Restored(shown.entry),
+            false => FeedEvent::Shown(shown.entry),
+        }));
+        self.publish_age_offset(unit, outputs);
+    }
+
     /// `trust` is the directory's, which may have lost a mark.
-    fn restore_entry(&mut self, mut entry: PictureEntry, trust: Trust, outputs: &mut Vec<Output>) {
+    pub(super) fn restore_entry(
+        &mut self,
+        mut entry: PictureEntry,
+        trust: Trust,
+        outputs: &mut Vec<Output>,
+    ) {
         entry.is_from_before_restart = true;
         let trust = self.keep_mark(entry.key, trust);
         if trust != Trust::Trusted {
             entry.trust = trust;
         }
-        *self.get_unit_mut(entry.key.unit) = Some(ShownUnit::new(entry));
-        outputs.push(Output::Feed(FeedEvent::Restored(entry)));
+        self.replace_entry(ShownUnit::new(entry), outputs);
     }
 
-    /// Shows a verified `update` like a stored entry, unless the unit's entry is as new or of this boot.
+    /// Shows a verified `update` like a stored entry, unless the unit's entry is as new. An entry of this
+    /// boot stays too, unless `replaces_any`.
     pub(super) fn restore_update(
         &mut self,
         key: KeyId,
         update: &HashedUpdate,
         trust: Trust,
+        replaces_any: bool,
         outputs: &mut Vec<Output>,
     ) {
         let before = self.get_lower_bound(key.unit);
         if before.is_none_or(|shown| {
-            shown.entry.is_from_before_restart
-                && shown.entry.sequence < update.slot()
+            (replaces_any || shown.entry.is_from_before_restart)
+                && shown.entry.sequence != update.slot()
                 && !shown.supersedes(update)
                 && !shown.loses_fix(key, update)
         }) {
             let before = before.map(|shown| shown.entry);
             self.restore_entry(build_entry(key, update, trust, before), trust, outputs);
         }
-    }
-
-    /// Shows a verified `update` like a stored entry, `shift` slots earlier than it was signed. A
-    /// neighbour may have invented the shift, so the same update without it replaces the entry, and
-    /// only a shift `is_from_disk`, which is the node's own, lowers the entry of that update. An entry of `key` in
-    /// `replaced_slots` is older than `update`.
-    pub(super) fn restore_shifted_update(
-        &mut self,
-        (key, update): (KeyId, &HashedUpdate),
-        (shift, replaced_slots, slot_ms): (Slot, &Range<Slot>, u32),
-        trust: Trust,
-        is_from_disk: bool,
-        outputs: &mut Vec<Output>,
-    ) {
-        let (before, slot) = (self.get_lower_bound(key.unit), update.slot() - shift);
-        let stored = before.filter(|shown| {
-            is_from_disk
-                && (shown.shift.is_none() || shown.boot_shift.is_some())
-                && shown.entry.hash == *update.hash()
-        });
-        let is_superseded = before.is_some_and(|shown| {
-            let is_replaced = shown.entry.key == key
-                && shown.shift.is_none()
-                && replaced_slots.contains(&shown.entry.sequence);
-            !is_replaced && slot <= shown.entry.sequence.max(shown.min_slot)
-                || shown.has_moved(update)
-        });
-        if is_superseded && stored.is_none() {
-            return;
-        }
-        let mut entry = stored.map_or(build_entry(key, update, trust, None), |shown| shown.entry);
-        if let Some(fix) = &mut entry.report.fix {
-            // A stored entry may have moved already.
-            let slot_count = (entry.sequence as i64).saturating_sub(slot as i64);
-            let shift_ms = slot_count.saturating_mul(slot_ms.into());
-            fix.time_ms = fix.time_ms.saturating_sub(shift_ms);
-        } else if let Some(before) = before.filter(|before| before.entry.key == key) {
-            entry.report.fix = before.entry.report.fix;
-        }
-        entry.sequence = slot;
-        let mut shown = ShownUnit::new(entry);
-        shown.set_shift(0, slot_ms, outputs);
-        *self.get_unit_mut(key.unit) = Some(shown);
     }
 
     pub fn remove_held_back(&mut self, unit: UnitId) {
@@ -348,8 +342,7 @@ impl Picture {
                     (Some(Suspicion::ImpossibleJump), now_ms + SUSPICION_MS);
             }
         }
-        *self.get_unit_mut(key.unit) = Some(shown);
-        outputs.push(Output::Feed(FeedEvent::Shown(shown.entry)));
+        self.replace_entry(shown, outputs);
         true
     }
 
@@ -357,77 +350,6 @@ impl Picture {
         if let Some(shown) = self.get_unit_mut(unit) {
             shown.restart_count = 0;
         }
-    }
-
-    /// Moves the stored entries and this boot's from `first_slot` on back by `slot_count`.
-    pub(super) fn shift_back(
-        &mut self,
-        first_slot: Slot,
-        slot_count: Slot,
-        slot_ms: u32,
-        outputs: &mut Vec<Output>,
-    ) {
-        for shown in self.units.iter_mut().flatten() {
-            let is_movable =
-                shown.shift.or(shown.boot_shift).is_some() || !shown.entry.is_from_before_restart;
-            if is_movable && shown.entry.sequence >= first_slot {
-                shown.min_slot = shown.min_slot.max(shown.entry.sequence);
-                let shift = shown.shift.unwrap_or(0) + slot_count.min(shown.entry.sequence);
-                shown.set_shift(shift, slot_ms, outputs);
-            }
-        }
-    }
-
-    /// Undoes up to `slot_count` of `shift_back`.
-    pub(super) fn shift_forward(
-        &mut self,
-        slot_count: Slot,
-        slot_ms: u32,
-        outputs: &mut Vec<Output>,
-    ) {
-        for shown in self.units.iter_mut().flatten() {
-            if let Some(shift) = shown.shift.filter(|_| shown.min_slot > 0) {
-                shown.set_shift(shift.saturating_sub(slot_count), slot_ms, outputs);
-            }
-        }
-    }
-
-    /// Lets updates of the corrected time replace the moved entries.
-    pub(super) fn confirm_shift(&mut self) {
-        for shown in self.units.iter_mut().flatten() {
-            shown.is_of_last_step = std::mem::take(&mut shown.min_slot) > 0;
-        }
-    }
-
-    /// As `shift_forward`, after `confirm_shift`.
-    pub(super) fn undo_confirmed_shift(
-        &mut self,
-        slot_count: Slot,
-        slot_ms: u32,
-        outputs: &mut Vec<Output>,
-    ) {
-        for shown in self.units.iter_mut().flatten() {
-            if let Some(shift) = shown.shift.filter(|_| shown.is_of_last_step) {
-                shown.set_shift(shift.saturating_sub(slot_count), slot_ms, outputs);
-            }
-        }
-    }
-
-    /// Returns whether the unit's entry is `update`, moved with the time.
-    pub(super) fn has_moved(&self, unit: UnitId, update: &HashedUpdate) -> bool {
-        (self.get_lower_bound(unit)).is_some_and(|shown| shown.has_moved(update))
-    }
-
-    /// Shows the node's own update flagged, while its time may have been set back.
-    pub(super) fn show_unconfirmed(
-        &mut self,
-        key: KeyId,
-        update: &HashedUpdate,
-        trust: Trust,
-        outputs: &mut Vec<Output>,
-    ) {
-        let before = self.get_lower_bound(key.unit).map(|shown| shown.entry);
-        self.restore_entry(build_entry(key, update, trust, before), trust, outputs);
     }
 
     pub(super) fn refresh_trust(
@@ -450,11 +372,7 @@ impl Picture {
 
     /// Returns the entry that no older update may replace.
     fn get_lower_bound(&self, unit: UnitId) -> Option<ShownUnit> {
-        self.units.get(unit.to_index())?.filter(|shown| {
-            !shown.entry.is_from_before_restart
-                || shown.shift.is_some() && shown.boot_shift.is_none()
-                || shown.entry.sequence <= self.max_stored_slot
-        })
+        *self.units.get(unit.to_index())?
     }
 
     /// A key never loses its mark. A damaged disk can keep a marked entry and lose its proof.
@@ -497,6 +415,7 @@ pub(super) fn build_entry(
         trust,
         suspicion: None,
         is_from_before_restart: false,
+        age_offset_ms: 0,
     }
 }
 
@@ -535,7 +454,7 @@ mod tests {
         let (key, mut picture, outputs) = (certificate.key, Picture::default(), &mut Vec::new());
         let stored = build_entry(key, &make_update(10), Trust::Untrusted, None);
         // The file of records was damaged, so the directory trusts the key.
-        picture.restore_stored_entry(stored, Trust::Trusted, 0, 500, outputs);
+        picture.restore_entry(stored, Trust::Trusted, outputs);
         let get_trust = |picture: &Picture| picture.get_entry(key.unit).unwrap().trust;
         assert!(picture.set_entry(key, &make_update(20), Trust::Trusted, 0, outputs));
         assert_eq!(get_trust(&picture), Trust::Untrusted);

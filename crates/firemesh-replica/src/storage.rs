@@ -1,6 +1,6 @@
 //! The replica's files, and its requests to the driver.
 
-use firemesh_types::{FeedEvent, PictureEntry};
+use firemesh_types::{FeedEvent, MessageId, MessageRefusal, PictureEntry};
 
 /// The state files as found at boot. A missing file is empty.
 #[derive(Clone, Debug, Default)]
@@ -8,6 +8,7 @@ pub struct StoredState {
     pub counter: Vec<u8>,
     pub records: Vec<u8>,
     pub heads: Vec<u8>,
+    pub messages: Vec<u8>,
     pub history_segments: Vec<u64>,
     /// Each unit's last shown entry. The driver writes it before it publishes a new one.
     pub picture: Vec<PictureEntry>,
@@ -20,6 +21,10 @@ pub enum StateFile {
     Counter,
     /// Certificates, revocations, hop keys, proofs and the perimeter.
     Records,
+    /// Emergencies, duty states, orders, texts and their receipts.
+    Messages,
+    /// Every message that the node has shown. The driver moves each entry to its history.
+    MessageLog,
     /// The last updates of silent units, and the time under which the node has stored its updates.
     Heads,
     /// The source of [`StoredState::picture`]. Only the driver writes it.
@@ -46,4 +51,5 @@ pub enum Output {
     Load(StateFile),
     Remove(StateFile),
     Feed(FeedEvent),
+    MessageReply(Result<Vec<MessageId>, MessageRefusal>),
 }

@@ -1,8 +1,21 @@
-//! The sets that all nodes reconcile, and what a node has yet to spread of them.
+//! Set reconciliation, without I/O or radio state. `docs/protocol.md` has the rules and their reasons.
+//!
+//! Neighbours compare a [`Summary`] of each [`Collection`]. Their [`Exchange`] selects the few that
+//! send a [`Request`], and the answer is the [`Fragment`]s of the records that its [`Listing`] lacks.
 
-mod announced_perimeter;
+mod collection;
+mod exchange;
+mod fragment;
+mod listing;
+mod message;
 pub mod records;
-mod retirement_gate;
 mod spread;
+mod summary;
 
+pub use collection::Collection;
+pub use exchange::{Contention, Exchange};
+pub use fragment::{Assembler, Fragment, MAX_ASSEMBLY_BYTES, PartialRecord, encode_fragments};
+pub use listing::{Listing, RecordFilter};
+pub use message::{MAX_UNKNOWN_KEY_COUNT, Request, Status, SyncMessage};
 pub use spread::RecordSpread;
+pub use summary::{Orderings, State, Summary};

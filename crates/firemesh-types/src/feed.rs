@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyId, PictureEntry, Report, Slot, TimeBase, UnitId, UnitProfile, UpdateHash};
+use crate::{
+    HealthReport, KeyId, Message, MessageId, PictureEntry, Report, ShownMessage, Slot, TimeBase,
+    TimeBound, UnitId, UnitProfile, UnitRole, UpdateHash,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedEvent {
@@ -48,4 +51,23 @@ pub enum FeedEvent {
     /// The node verified an update under a key that it knows to be retired, later than the unit's
     /// entry. A thief may have signed it, so it is not shown as the entry.
     RetiredKeyReport(PictureEntry),
+    /// What else the unit's certificate states. It follows `Enrolled`, unless a first one has neither.
+    Certified {
+        unit: UnitId,
+        role: Option<UnitRole>,
+        division: Option<String>,
+    },
+    /// The node signed this message. Its `MessageShown` follows.
+    MessageSigned(Box<Message>),
+    /// The message is new, or replaces the one with its id.
+    MessageShown(Box<ShownMessage>),
+    /// The message has expired, or a later one has made it redundant.
+    MessageRemoved(MessageId),
+    /// The upper end of the node's time, from which `age_max_ms` is computed. It precedes the
+    /// `TimeSet` of the same change. Without one, the time of `TimeSet` is exact.
+    TimeBoundSet(TimeBound),
+    /// Sets [`PictureEntry::age_offset_ms`] of the unit's entry and of its later ones.
+    AgeOffsetSet { unit: UnitId, offset_ms: u64 },
+    /// This report replaces that of its unit.
+    HealthReported(Box<HealthReport>),
 }

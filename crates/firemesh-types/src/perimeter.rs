@@ -24,7 +24,7 @@ pub struct Perimeter {
 }
 
 /// A point in steps of [`COORDINATE_STEPS_PER_DEGREE`], like a [`crate::Fix`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PerimeterVertex {
     pub latitude: i32,
     pub longitude: i32,
@@ -44,14 +44,7 @@ impl Perimeter {
     /// Returns the payload to sign: a version byte, then postcard with vertex deltas.
     pub fn encode(&self) -> Result<Vec<u8>, PerimeterError> {
         let mut previous = PerimeterVertex::default();
-        let mut to_delta = |vertex: &PerimeterVertex| {
-            let delta = [
-                vertex.latitude.wrapping_sub(previous.latitude),
-                vertex.longitude.wrapping_sub(previous.longitude),
-            ];
-            previous = *vertex;
-            delta
-        };
+        let mut to_delta = |vertex: &PerimeterVertex| previous.advance_to(*vertex);
         let encoded = EncodedPerimeter {
             name: &self.name,
             mapped_time_ms: self.mapped_time_ms,
@@ -80,11 +73,7 @@ impl Perimeter {
             return Err(PerimeterError::Malformed);
         };
         let mut vertex = PerimeterVertex::default();
-        let mut to_vertex = |delta: &[i32; 2]| {
-            vertex.latitude = vertex.latitude.wrapping_add(delta[0]);
-            vertex.longitude = vertex.longitude.wrapping_add(delta[1]);
-            vertex
-        };
+        let mut to_vertex = |delta: &[i32; 2]| vertex.advance_by(*delta);
         let polygons: Vec<Vec<_>> = (encoded.polygon_deltas.iter())
             .map(|deltas| deltas.iter().map(&mut to_vertex).collect())
             .collect();
@@ -109,7 +98,23 @@ impl PerimeterVertex {
         [self.longitude, self.latitude].map(|steps| f64::from(steps) / COORDINATE_STEPS_PER_DEGREE)
     }
 
-    fn is_on_earth(&self) -> bool {
+    /// Moves to `next`, and returns the change of latitude and longitude.
+    pub(crate) fn advance_to(&mut self, next: Self) -> [i32; 2] {
+        let previous = std::mem::replace(self, next);
+        [
+            next.latitude.wrapping_sub(previous.latitude),
+            next.longitude.wrapping_sub(previous.longitude),
+        ]
+    }
+
+    /// The inverse of `advance_to`. Returns the new vertex.
+    pub(crate) fn advance_by(&mut self, delta: [i32; 2]) -> Self {
+        self.latitude = self.latitude.wrapping_add(delta[0]);
+        self.longitude = self.longitude.wrapping_add(delta[1]);
+        *self
+    }
+
+    pub(crate) fn is_on_earth(&self) -> bool {
         let [longitude_deg, latitude_deg] = self.to_degrees();
         latitude_deg.abs() <= 90.0 && longitude_deg.abs() <= 180.0
     }

@@ -48,4 +48,8 @@ pub struct PictureEntry {
     /// shown before. It is true in [`crate::FeedEvent::Restored`] only, so it is not serialized.
     #[serde(skip)]
     pub is_from_before_restart: bool,
+    /// How much older the update is than its signed times say, because its signer's time was ahead
+    /// of the node's. It follows [`crate::FeedEvent::AgeOffsetSet`], so it is not serialized.
+    #[serde(skip)]
+    pub age_offset_ms: u64,
 }

@@ -11,6 +11,7 @@ pub struct LinkId(pub u8);
 
 impl LinkId {
     pub const PRIMARY: Self = Self(0);
+    pub const SECONDARY: Self = Self(1);
 }
 
 /// Frames that a radio queues before it refuses more.

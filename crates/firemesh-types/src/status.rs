@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{UnitId, UnixMs};
+use crate::{BackhaulStatus, UnitId, UnixMs};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -21,6 +21,17 @@ pub enum SigningState {
     StorageFailed,
     /// The node's own key is replaced or revoked.
     KeyRetired,
+    /// The node is a viewer, which signs no update.
+    Viewer,
+}
+
+/// How the mesh sheds a load that exceeds the channel, and the fleet that causes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ThinningStatus {
+    /// The time between two positions of a unit that is over 1.5 km away.
+    pub far_interval_ms: u32,
+    pub unit_count: usize,
+    pub forwarder_count: usize,
 }
 
 /// A hop key that the node holds and does not use yet.
@@ -42,6 +53,9 @@ pub struct ProtocolStatus {
     pub fixes_per_signature: u8,
     /// True while the channel cannot carry everything, so that far units age.
     pub is_congested: bool,
+    /// `None` while every run crosses the whole mesh.
+    #[serde(default)]
+    pub thinning: Option<ThinningStatus>,
     /// True while the receiver's time contradicts the time that the node carries forward.
     pub has_time_conflict: bool,
     /// True if neighbours, and not only the receiver, cause `has_time_conflict`. The API omits it.
@@ -75,6 +89,27 @@ pub struct ProtocolStatus {
     /// even flagged. The alerts report it too.
     #[serde(skip)]
     pub has_withheld_position: bool,
+    /// `None` on a node without a backhaul.
+    #[serde(default)]
+    pub backhaul: Option<BackhaulStatus>,
+    /// `None` on a node with one radio.
+    #[serde(default)]
+    pub second_radio: Option<SecondRadioStatus>,
     /// Received frames that were dropped, by reason.
+    pub dropped_frames: BTreeMap<String, u64>,
+}
+
+/// Each field means what that of the first radio does. The driver sets the problem and the airtime.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SecondRadioStatus {
+    pub net: Option<String>,
+    pub heard_relay_count: usize,
+    pub frame_loss: Option<f64>,
+    pub is_congested: bool,
+    pub radio_problem: Option<String>,
+    pub sent_airtime_fraction: f64,
+    pub heard_airtime_fraction: f64,
+    pub sent_import_count: u64,
+    pub skipped_import_count: u64,
     pub dropped_frames: BTreeMap<String, u64>,
 }

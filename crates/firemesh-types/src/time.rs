@@ -69,6 +69,29 @@ impl TimeBase {
     }
 }
 
+/// The latest that the true time can be, if the receivers are right and keep their `max_delay_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeBound {
+    pub max_base: TimeBase,
+    pub origin: TimeOrigin,
+}
+
+/// Where a node has its time from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TimeOrigin {
+    Receiver,
+    Neighbours,
+}
+
+impl TimeBound {
+    /// Returns by how much an age that is computed from `base` can be too low.
+    pub fn compute_uncertainty_ms(self, base: TimeBase) -> u64 {
+        let lead_micros = (self.max_base.offset_micros).saturating_sub(base.offset_micros);
+        (lead_micros.max(0) as u64).div_ceil(1000)
+    }
+}
+
 pub fn to_slot(time_ms: UnixMs, slot_ms: u32) -> Slot {
     time_ms.max(0) as u64 / u64::from(slot_ms)
 }

@@ -32,9 +32,39 @@ pub struct KeyId {
     pub epoch: u16,
 }
 
+/// Certificates store the variant's index, so new variants go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum UnitKind {
     Crew,
     Drone,
+    /// An unattended radio at a fixed position.
+    Repeater,
+    /// Shows the picture and signs no position.
+    Viewer,
+    /// A crewed aircraft.
+    Aircraft,
+}
+
+impl UnitKind {
+    /// The radio class: an elevated antenna has a long range, and any other a ground unit's.
+    pub fn is_long_range(self) -> bool {
+        matches!(self, Self::Drone | Self::Repeater | Self::Aircraft)
+    }
+
+    /// Returns whether the unit signs a log of positions, and so belongs to the roll call.
+    pub fn is_origin(self) -> bool {
+        self != Self::Viewer
+    }
+
+    pub fn is_airborne(self) -> bool {
+        matches!(self, Self::Drone | Self::Aircraft)
+    }
+}
+
+/// What a key is certified to sign beside its own position. Certificates store the variant's index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UnitRole {
+    Command,
 }

@@ -50,7 +50,10 @@ fn main() {
 /// Times what the daemon adds to the protocol's own writes, with the archive at its limit.
 fn time_retention(directory: &Path) {
     let mut state = StateDirectory::open(&directory.join("state"), None).unwrap();
-    let archive = (state.directory).open_archive(HistoryConfig { max_disk_mib: 10 });
+    let archive = (state.directory).open_archive(HistoryConfig {
+        max_disk_mib: 10,
+        ..HistoryConfig::default()
+    });
     let segments = state.stored.history_segments;
     let start = Instant::now();
     for &slot in &segments {

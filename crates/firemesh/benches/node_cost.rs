@@ -202,6 +202,7 @@ impl<'a> Node<'a> {
             toml::Value::try_from(BTreeMap::from([(
                 "stand_in",
                 StandInConfig {
+                    is_absent: false,
                     wall_clock_offset_ms: recording.wall_clock_ms - read_wall_clock_ms(),
                     tracks_synced_writes: false,
                     profile: recording.profile,

@@ -15,6 +15,19 @@ pub fn enable_mimalloc() {
     IS_MIMALLOC_ENABLED.store(true, Ordering::Relaxed);
 }
 
+/// Makes glibc return large freed blocks to the kernel. Unless `M_MMAP_THRESHOLD` is set, glibc
+/// raises it to the size of the largest freed mapping, and each thread's arena then retains up to
+/// twice that (journal/memory-with-5000-units.md). Call it before the process starts a thread.
+pub fn limit_retained_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    {
+        /// glibc's initial value.
+        const MMAP_THRESHOLD_BYTES: libc::c_int = 128 * 1024;
+        // SAFETY: `mallopt` takes no pointer, and no other thread reads the parameter yet.
+        unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES) };
+    }
+}
+
 struct SwitchableAllocator;
 
 #[global_allocator]

@@ -11,6 +11,7 @@ mod io;
 mod matrix;
 mod node;
 mod perimeter_input;
+mod plan;
 mod proof;
 mod remote;
 mod run;
@@ -63,8 +64,20 @@ enum Command {
     Picture(remote::ShowArguments),
     /// Show a running node's alerts. Exits 0 for none, 1 for some, and 3 if the node cannot tell.
     Alerts(remote::ShowArguments),
-    /// Export a unit's past positions, verified again, or the alert log, from a node's disk.
+    /// Show the version, neighbours, loss and battery of every unit, and those without a standby.
+    Fleet(remote::ShowArguments),
+    #[command(flatten)]
+    Message(remote::MessageCommand),
+    /// Mark, import, list and withdraw safety zones, escape routes, drop zones, no-fly zones and spot fires.
+    #[command(subcommand)]
+    Zone(remote::ZoneCommand),
+    /// Predict a fleet's load, cut-off units and single points of failure, with candidate repeater sites.
+    Plan(plan::PlanArguments),
+    /// Export a unit's past positions, verified again, the alert log or the messages, from a node's disk.
     History(history::HistoryArguments),
+    /// Export the whole incident's record to one signed file, or verify such a file offline.
+    #[command(subcommand)]
+    Incident(history::IncidentCommand),
     /// Hand the authority's records to a running node, which spreads them.
     Submit(remote::SubmitArguments),
     /// Handle proofs that a key signed conflicting updates.
@@ -93,7 +106,12 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(arguments) => remote::show_status(&arguments),
         Command::Picture(arguments) => remote::show_picture(&arguments),
         Command::Alerts(arguments) => remote::show_alerts(&arguments),
+        Command::Fleet(arguments) => remote::show_fleet(&arguments),
+        Command::Message(command) => remote::run_message_command(command),
+        Command::Zone(command) => remote::run_zone_command(command),
+        Command::Plan(arguments) => plan::run_plan(&arguments),
         Command::History(arguments) => history::export_history(&arguments),
+        Command::Incident(command) => history::run_incident_command(command),
         Command::Submit(arguments) => remote::submit_records(&arguments),
         Command::Proof(command) => proof::run_proof_command(command),
     }

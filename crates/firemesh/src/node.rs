@@ -20,6 +20,7 @@ pub struct NodeArguments {
 }
 
 pub fn run_node(arguments: NodeArguments) -> anyhow::Result<ExitCode> {
+    crate::allocator::limit_retained_memory();
     run_daemon(&arguments).inspect_err(|_| flush_messages())
 }
 
@@ -28,7 +29,7 @@ fn run_daemon(arguments: &NodeArguments) -> anyhow::Result<ExitCode> {
     let protocol = config.protocol;
     let start_protocol = move |boot| protocol.start(boot);
     // Only a node whose radio is the stand-in can be made a rogue.
-    let daemon = if let RadioConfig::StandIn(stand_in) = &config.radio {
+    let daemon = if let Some(RadioConfig::StandIn(stand_in)) = &config.radio {
         let mut disk_observer: Option<Arc<dyn DiskObserver>> = None;
         if stand_in.tracks_synced_writes {
             disk_observer = Some(Arc::new(SyncedImage::create(&config.state_directory)?));

@@ -10,7 +10,7 @@ const SLOT: Slot = 3_600_000_000;
 fn encode_signed_run(identity: &Identity, slot: Slot, checkpoint: Checkpoint) -> Vec<u8> {
     let preamble = Preamble {
         checkpoint: Some(checkpoint),
-        survey: None,
+        ..Preamble::default()
     };
     let report = Report {
         fix: None,

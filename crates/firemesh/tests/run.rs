@@ -304,6 +304,45 @@ fn run_survives_a_machine_that_restarts_and_one_that_pauses() {
     assert_eq!(count_live_processes(&nodes), 0);
 }
 
+/// Nodes are dealt in turn, so each machine has one hub, one gateway of each net and one node with two radios.
+#[test]
+fn three_nets_stay_joined_through_the_power_cut_of_a_machine() {
+    let scenario = r#"
+        name = "nets"
+        duration_s = 28
+        channel = { radio = "ip" }
+        group = [
+            { name = "hubs", kind = "viewer", count = 2, nets = [], backhaul = "hub", layout = { shape = "disc", center_m = [0, 0], radius_m = 10 } },
+            { name = "west-gateways", kind = "repeater", count = 2, nets = ["west"], backhaul = "client", layout = { shape = "disc", center_m = [-20000, 0], radius_m = 500 } },
+            { name = "east-gateways", kind = "repeater", count = 2, nets = ["east"], backhaul = "client", layout = { shape = "disc", center_m = [20000, 0], radius_m = 500 } },
+            { name = "west-crews", kind = "crew", count = 2, nets = ["west"], layout = { shape = "disc", center_m = [-20000, 0], radius_m = 500 } },
+            { name = "east-crews", kind = "crew", count = 2, nets = ["east"], layout = { shape = "disc", center_m = [20000, 0], radius_m = 500 } },
+            { name = "bridges", kind = "repeater", count = 2, nets = ["east", "camp"], layout = { shape = "disc", center_m = [20000, 0], radius_m = 500 } },
+            { name = "camp", kind = "crew", count = 2, nets = ["camp"], layout = { shape = "disc", center_m = [20000, 0], radius_m = 500 } },
+            { name = "post", kind = "viewer", role = "command", count = 1, nets = [], backhaul = "client", layout = { shape = "disc", center_m = [0, 0], radius_m = 10 } },
+        ]
+        event = [{ at_s = 14, action = "order", group = "post", to = ["east-crews", "camp"] }]"#;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    drop(listener);
+    let (directory, run) =
+        start_scenario(scenario, &format!("--listen {address} --machine-count 2"));
+    let arguments = format!("join {address} --machine-index 1 --state-directory machine-1");
+    let machine = Program::start(directory.path(), &arguments);
+    wait_for_nodes(&directory, 15);
+    thread::sleep(Duration::from_secs(11));
+    drop(machine);
+    wait_for_nodes(&directory, 8);
+    let machine = Program::start(directory.path(), &arguments);
+    wait_for_nodes(&directory, 15);
+
+    run.expect_exit_status(0);
+    machine.expect_exit_status(0);
+    let report = read_report(&directory);
+    assert_eq!(report["connected_pair_fraction"], 1.0, "{report}");
+    assert!(report["promises"]["messages"]["checked"].as_u64() > Some(0));
+}
+
 #[test]
 fn malformed_configuration_names_the_file_line_and_cause() {
     let directory = tempfile::tempdir().unwrap();

@@ -36,6 +36,7 @@ pub fn make_entry(
         trust: Trust::Trusted,
         suspicion: None,
         is_from_before_restart: false,
+        age_offset_ms: 0,
     }
 }
 
@@ -64,6 +65,8 @@ pub fn to_monitored_unit(kind: UnitKind, entry: &PictureEntry) -> MonitoredUnit 
         trust: entry.trust,
         is_marked: entry.trust == Trust::Untrusted,
         entry: Some(*entry),
+        emergency: None,
+        stand_down: None,
     }
 }
 

@@ -86,7 +86,7 @@ pub fn render_airtime(world: &World, events: &[Event]) -> Markup {
     let duration_s = world.header.duration_s.max(1.0);
     let bin_s = (duration_s / MAX_AIRTIME_BIN_COUNT).ceil();
     let bin_count = (duration_s / bin_s).ceil() as usize;
-    let mut layers = BTreeMap::new();
+    let (mut layers, net_count) = (BTreeMap::new(), world.header.count_nets() as f64);
     for &(time, ref event) in &world.events {
         if let TruthEvent::Airtime {
             frame_type,
@@ -98,7 +98,8 @@ pub fn render_airtime(world: &World, events: &[Event]) -> Markup {
             let bin = (((world.to_seconds(time) - 0.5) / bin_s) as usize).min(bin_count - 1);
             layers
                 .entry(frame_type)
-                .or_insert_with(|| vec![0.0; bin_count])[bin] += busy_micros as f64 / 1e4 / bin_s;
+                .or_insert_with(|| vec![0.0; bin_count])[bin] +=
+                busy_micros as f64 / 1e4 / bin_s / net_count;
         }
     }
     let mut totals = vec![0.0; bin_count];

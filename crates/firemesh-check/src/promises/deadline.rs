@@ -16,6 +16,8 @@ use crate::trace::{PairSample, ShownPair};
 
 pub const DEADLINE_MICROS: i64 = 3 * SECOND;
 const NEAR_DISTANCE_M: f32 = 1000.0;
+/// The pairs that keep the deadline when the load exceeds the channel.
+const LOCAL_DISTANCE_M: f32 = 1500.0;
 const CLOSE_DISTANCE_M: f32 = 200.0;
 
 /// Exact up to 8 s.
@@ -38,6 +40,8 @@ struct Row {
     near: Deadline,
     /// `None` if the scenario has no far deadline, or if that falls after the end of the run.
     far: Option<Deadline>,
+    /// The observers with a working backhaul, for which no unit is far.
+    backhaul_nodes: FixedBitSet,
 }
 
 /// What holds throughout the time from one slot's fixes until their deadline.
@@ -82,6 +86,8 @@ pub struct Latencies {
     pub running_count: u64,
     /// Those of them that met their deadline.
     pub on_time_count: u64,
+    /// The connected pairs within `LOCAL_DISTANCE_M`.
+    pub local_count: u64,
     pub exact_count: u64,
     pub flooded_count: u64,
     pub convergence_ms_max: Option<u64>,
@@ -91,6 +97,7 @@ pub struct Latencies {
 pub struct SecondLatencies {
     pub histogram: Histogram<5>,
     pub late_count: u64,
+    pub local_late_count: u64,
 }
 
 /// One observer's progress through the obligations.
@@ -127,8 +134,9 @@ impl Obligations {
         observer: usize,
     ) -> Option<&'a Deadline> {
         let (source, target) = (&row.cells[origin], &row.cells[observer]);
-        let is_far =
-            compute_squared_distance(source.position, target.position) > self.squared_near_distance;
+        let is_far = compute_squared_distance(source.position, target.position)
+            > self.squared_near_distance
+            && !row.backhaul_nodes.contains(observer);
         let deadline = if is_far { row.far.as_ref()? } else { &row.near };
         (source.is_due()
             && deadline.running.contains(origin)
@@ -160,6 +168,7 @@ fn build_row(evidence: &Evidence, slot: Slot) -> Row {
             .min(),
         cells: cells.collect(),
         near: build_deadline(evidence, Window::new(time, DEADLINE_MICROS)),
+        backhaul_nodes: (evidence.network).find_backhaul_nodes(Window::new(time, DEADLINE_MICROS)),
         far: (world.header.far_pairs)
             .map(|far| Window::new(time, (far.deadline_s * SECOND as f64).round() as i64))
             .filter(|window| window.end <= world.end)
@@ -217,6 +226,7 @@ impl Latencies {
         for (second, other) in self.seconds.iter_mut().zip(&other.seconds) {
             second.histogram.merge(&other.histogram);
             second.late_count += other.late_count;
+            second.local_late_count += other.local_late_count;
         }
         for index in 0..self.late_counts_by_origin.len() {
             self.late_counts_by_origin[index] += other.late_counts_by_origin[index];
@@ -224,6 +234,7 @@ impl Latencies {
         }
         self.running_count += other.running_count;
         self.on_time_count += other.on_time_count;
+        self.local_count += other.local_count;
         self.exact_count += other.exact_count;
         self.flooded_count += other.flooded_count;
         self.convergence_ms_max = self.convergence_ms_max.max(other.convergence_ms_max);
@@ -319,6 +330,8 @@ impl<'a> DeadlineTracker<'a> {
         let second = &mut latencies.seconds[row.second_index];
         second.histogram.add(latency_ms);
         let squared_distance = compute_squared_distance(source.position, target.position);
+        let is_local = squared_distance <= LOCAL_DISTANCE_M.powi(2);
+        latencies.local_count += u64::from(is_local);
         if squared_distance <= NEAR_DISTANCE_M.powi(2) {
             latencies.near.add(latency_ms);
             if source.is_drone && target.is_drone {
@@ -349,6 +362,7 @@ impl<'a> DeadlineTracker<'a> {
             return;
         }
         second.late_count += 1;
+        second.local_late_count += u64::from(is_local);
         latencies.late_counts_by_origin[origin] += 1;
         latencies.late_counts_by_observer[self.observer] += 1;
         let describe = || {

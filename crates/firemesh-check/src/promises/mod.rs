@@ -3,6 +3,7 @@
 pub mod accountability;
 pub mod deadline;
 pub mod keys;
+pub mod messages;
 pub mod picture;
 pub mod restart;
 pub mod silence;

@@ -59,6 +59,8 @@ struct Clock {
     monotonic_offset: i64,
     /// The node's idea of GNSS time minus its monotonic clock.
     time_base_offset: Option<i64>,
+    /// The same for the upper end of its time. Older records have none.
+    max_base_offset: Option<i64>,
     has_entries: bool,
 }
 
@@ -182,16 +184,29 @@ impl<'a> Observer<'a> {
             }
             Change::ClockOffset(offset) => {
                 self.clock.monotonic_offset = offset;
-                self.check_age(time);
+                self.check_age(time, None);
             }
             Change::Event(event) => self.apply_event(time, &event),
         }
     }
 
     fn apply_event(&mut self, time: HarnessMicros, event: &FeedEvent) {
-        if let FeedEvent::TimeSet(time_base) = event {
-            self.clock.time_base_offset = Some(time_base.offset_micros);
-            self.check_age(time);
+        match *event {
+            FeedEvent::TimeSet(time_base) => {
+                self.clock.time_base_offset = Some(time_base.offset_micros);
+                self.check_age(time, None);
+            }
+            FeedEvent::TimeBoundSet(bound) => {
+                self.clock.max_base_offset = Some(bound.max_base.offset_micros);
+                self.check_max_age(time);
+            }
+            FeedEvent::AgeOffsetSet { unit, offset_ms } => {
+                let node = self.evidence.world.nodes.get(unit.to_index());
+                if node.is_some_and(|node| node.is_honest()) {
+                    self.check_age(time, Some((unit.to_index(), offset_ms)));
+                }
+            }
+            _ => {}
         }
         match Fact::from_event(event) {
             Some(Fact::Retired(key)) => {
@@ -204,27 +219,55 @@ impl<'a> Observer<'a> {
         }
     }
 
+    /// Returns by how much a time base with `offset` is ahead, once the node shows ages.
+    fn compute_error_ms(&self, offset: Option<i64>) -> Option<f64> {
+        let offset = offset.filter(|_| self.clock.has_entries)?;
+        Some(offset.saturating_add(self.clock.monotonic_offset) as f64 / 1e3)
+    }
+
     /// Every age is the node's time minus a signed fix time, so all ages share the clock's error.
-    fn check_age(&mut self, time: HarnessMicros) {
-        let Some(time_base_offset) = self
-            .clock
-            .time_base_offset
-            .filter(|_| self.clock.has_entries)
-        else {
+    /// `age_offset` is one origin, and the milliseconds that the node adds to its age.
+    fn check_age(&mut self, time: HarnessMicros, age_offset: Option<(usize, u64)>) {
+        let Some(error_ms) = self.compute_error_ms(self.clock.time_base_offset) else {
             return;
         };
-        let error_ms = time_base_offset.saturating_add(self.clock.monotonic_offset) as f64 / 1e3;
+        let error_ms = error_ms + age_offset.map_or(0, |(_, offset_ms)| offset_ms) as f64;
         let limit_ms = self.evidence.world.compute_age_error_limit_ms(self.index);
         if error_ms.abs() > limit_ms {
             let violation = Violation {
                 time,
-                origin: None,
+                origin: age_offset.map(|(origin, _)| origin),
                 observer: self.index,
                 sequence: None,
                 clause: Clause::WrongAge,
             };
             self.replay.findings.add_violation(violation, || {
-                format!("every age is off by {error_ms:+.0} ms, limit {limit_ms} ms")
+                let subject = age_offset.map_or("every", |_| "the");
+                format!("{subject} age is off by {error_ms:+.0} ms, limit {limit_ms} ms")
+            });
+        }
+        if age_offset.is_none() {
+            self.check_max_age(time);
+        }
+    }
+
+    fn check_max_age(&mut self, time: HarnessMicros) {
+        let Clock {
+            time_base_offset,
+            max_base_offset,
+            ..
+        } = self.clock;
+        let offset = (max_base_offset.zip(time_base_offset)).map(|(max, base)| max.max(base));
+        if let Some(error_ms) = self.compute_error_ms(offset).filter(|error| *error < 0.0) {
+            let violation = Violation {
+                time,
+                origin: None,
+                observer: self.index,
+                sequence: None,
+                clause: Clause::MaxAgeTooLow,
+            };
+            self.replay.findings.add_violation(violation, || {
+                format!("every age_max_ms is {:.0} ms below the true age", -error_ms)
             });
         }
     }
@@ -263,7 +306,7 @@ impl<'a> Observer<'a> {
     fn note_served_age(&mut self, time: HarnessMicros) {
         if !self.clock.has_entries {
             self.clock.has_entries = true;
-            self.check_age(time);
+            self.check_age(time, None);
         }
     }
 

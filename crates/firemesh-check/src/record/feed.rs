@@ -100,14 +100,22 @@ impl FeedWriter {
                     .extend(compute_fingerprint(&entry.hash, &entry.report).to_le_bytes());
             }
             FeedEvent::Enrolled(profile) => self.push_control(Control::Enrolled(profile.unit)),
-            FeedEvent::Shown(_) | FeedEvent::Restored(_) | FeedEvent::TimeSet(_) => {
-                self.push_control(Control::Event(event))
-            }
+            FeedEvent::Shown(_)
+            | FeedEvent::Restored(_)
+            | FeedEvent::TimeSet(_)
+            | FeedEvent::TimeBoundSet(_)
+            | FeedEvent::HealthReported(_)
+            | FeedEvent::AgeOffsetSet { .. } => self.push_control(Control::Event(event)),
             FeedEvent::KeyReplaced(_) | FeedEvent::KeyRevoked(_) | FeedEvent::KeyMarked(_) => {
                 self.push_control(Control::Event(event));
                 append_value(&(time, event), &mut self.summary);
             }
-            FeedEvent::Made { .. } | FeedEvent::HopKeyAdopted { .. } | FeedEvent::RelayedOld(_) => {
+            FeedEvent::Made { .. }
+            | FeedEvent::HopKeyAdopted { .. }
+            | FeedEvent::RelayedOld(_)
+            | FeedEvent::MessageSigned(_)
+            | FeedEvent::MessageShown(_)
+            | FeedEvent::MessageRemoved(_) => {
                 append_value(&(time, event), &mut self.summary);
             }
             // No promise concerns the other events.

@@ -1,5 +1,6 @@
 //! The facts of a run that do not change while it lasts.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::{fs, io};
 
@@ -58,6 +59,7 @@ pub enum Promise {
     Delivery,
     Accountability,
     Overload,
+    Messages,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +73,36 @@ pub struct Node {
     /// The range in which the constant delay of its fixes was drawn.
     #[serde(default)]
     pub source_delay_ms: [f64; 2],
+    /// `None` without a radio.
+    #[serde(default = "get_default_net_index")]
+    pub net_index: Option<usize>,
+    /// `None` without a second radio.
+    #[serde(default)]
+    pub second_net_index: Option<usize>,
+    pub backhaul: Option<BackhaulRole>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BackhaulRole {
+    /// Connects only to hubs, as behind NAT.
+    Client,
+    Hub,
+}
+
+impl Node {
+    pub(crate) fn iter_net_indexes(&self) -> impl Iterator<Item = usize> {
+        self.net_index.into_iter().chain(self.second_net_index)
+    }
+
+    pub(crate) fn shares_net(&self, other: &Self) -> bool {
+        (self.iter_net_indexes())
+            .any(|index| [other.net_index, other.second_net_index].contains(&Some(index)))
+    }
+}
+
+fn get_default_net_index() -> Option<usize> {
+    Some(0)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,6 +189,12 @@ impl Header {
         fs::write(path, serde_json::to_vec_pretty(&file)?)
     }
 
+    /// It is at least 1.
+    pub(crate) fn count_nets(&self) -> usize {
+        let indexes = self.nodes.iter().flat_map(Node::iter_net_indexes);
+        BTreeSet::from_iter(indexes).len().max(1)
+    }
+
     pub(crate) fn read(output_directory: &Path) -> anyhow::Result<Self> {
         let path = get_record_directory(output_directory).join(HEADER_NAME);
         let parse = || {
@@ -219,12 +257,13 @@ impl NodeKind {
 }
 
 impl Promise {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Authenticity,
         Self::Monotonicity,
         Self::Delivery,
         Self::Accountability,
         Self::Overload,
+        Self::Messages,
     ];
 
     /// Returns the promise's key in scenario files and reports.
@@ -235,6 +274,7 @@ impl Promise {
             Self::Delivery => "delivery",
             Self::Accountability => "accountability",
             Self::Overload => "overload",
+            Self::Messages => "messages",
         }
     }
 }

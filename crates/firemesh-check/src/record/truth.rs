@@ -5,7 +5,8 @@ use std::{fs, io};
 
 use anyhow::Context;
 use firemesh_types::{
-    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, Report, Slot, UnitId, UpdateHash,
+    FeedEvent, FrameType, GnssEpoch, HopKey, KeyId, MessageBody, Report, Slot, UnitId, UnitRole,
+    UpdateHash,
 };
 use serde::{Deserialize, Serialize};
 
@@ -164,6 +165,21 @@ pub enum TruthEvent {
         frame_type: FrameType,
         offered_count: u64,
         lost_count: u64,
+    },
+    RoleCertified {
+        unit: UnitId,
+        role: UnitRole,
+    },
+    /// The node's user asked it to send an emergency, an order or an acknowledgement.
+    MessageRequested {
+        unit: UnitId,
+        body: MessageBody,
+    },
+    BackhaulLost {
+        unit: UnitId,
+    },
+    BackhaulRestored {
+        unit: UnitId,
     },
 }
 

@@ -28,7 +28,7 @@ struct Spread {
 
 /// Returns `None` for a record without frames.
 pub fn measure_airtime_causes(world: &World) -> Option<BTreeMap<AirtimeCause, f64>> {
-    let duration_nanos = world.header.duration_s.max(1e-6) * 1e9;
+    let duration_nanos = world.header.duration_s.max(1e-6) * 1e9 * world.header.count_nets() as f64;
     let mut spreads = HashMap::new();
     let mut shares = BTreeMap::new();
     for &(time, ref frame) in &world.frames {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use firemesh_types::{Slot, UnitId};
 
-use crate::record::{AirFrame, BundleId, Content, HarnessMicros};
+use crate::record::{AirFrame, BundleId, Content, HarnessMicros, Node};
 use crate::world::World;
 
 /// A frame and the time at which its airtime ended.
@@ -36,6 +36,9 @@ pub struct Run {
 
 pub struct FrameIndex<'a> {
     pub items: Vec<Item<'a>>,
+    pub nodes: &'a [Node],
+    /// The nodes that have a backhaul.
+    pub gateways: Vec<usize>,
     /// Indexed by origin.
     runs: Vec<BTreeMap<Slot, Run>>,
 }
@@ -56,7 +59,12 @@ impl Transmission<'_> {
 
 impl<'a> FrameIndex<'a> {
     pub fn build(world: &'a World) -> Self {
+        let nodes = &world.header.nodes;
         let mut index = Self {
+            nodes,
+            gateways: (0..nodes.len())
+                .filter(|&node| nodes[node].backhaul.is_some())
+                .collect(),
             items: Vec::new(),
             runs: world.nodes.iter().map(|_| BTreeMap::new()).collect(),
         };

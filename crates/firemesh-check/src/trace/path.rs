@@ -20,6 +20,8 @@ pub struct Hop<'a> {
     pub first: Transmission<'a>,
     /// The sender's frame that gave the next node the item.
     pub delivery: Transmission<'a>,
+    /// True if that node is a gateway, from which the item crossed the backhaul.
+    pub is_exported: bool,
 }
 
 type Arrival<'a> = (&'a Item<'a>, Transmission<'a>);
@@ -33,6 +35,7 @@ impl<'a> Hop<'a> {
             item,
             first: first.copied().unwrap_or(delivery),
             delivery,
+            is_exported: false,
         }
     }
 
@@ -55,9 +58,12 @@ impl<'a> Path<'a> {
         let found = runs.find_map(|(slot, run)| {
             // Most observers that overhear an uplink wait for its bundle.
             let (observer, time) = (pair.observer, pair.shown_time);
-            let arrival = find_arrival(index, &run.bundles, observer, time)
-                .or_else(|| find_arrival(index, run.uplink.as_slice(), observer, time))?;
-            Some((slot, list_hops(index, run, pair.origin, arrival)))
+            let hop = (find_arrival(index, &run.bundles, observer, time).map(Hop::new))
+                .or_else(|| {
+                    find_arrival(index, run.uplink.as_slice(), observer, time).map(Hop::new)
+                })
+                .or_else(|| find_export(index, run, [pair.origin, observer], time))?;
+            Some((slot, list_hops(index, run, pair.origin, hop)))
         });
         let (slot, hops) = found.unzip();
         Self {
@@ -72,7 +78,7 @@ fn list_hops<'a>(
     index: &'a FrameIndex<'a>,
     run: &Run,
     origin: usize,
-    last_arrival: Arrival<'a>,
+    last_hop: Hop<'a>,
 ) -> Vec<Hop<'a>> {
     let find_previous = |hop: &Hop<'a>| {
         // Each hop ends earlier than the next, even in a damaged record, so the search ends.
@@ -83,16 +89,41 @@ fn list_hops<'a>(
                 .or_else(|| find_arrival(index, &run.bundles, sender, deadline))
         };
         // A sender that had not received the item has made it.
-        let arrival = find_item_arrival([hop.item], sender, deadline)
-            .or_else(|| (sender != origin).then(find_source)?);
-        arrival.map(Hop::new)
+        (find_item_arrival([hop.item], sender, deadline).map(Hop::new))
+            .or_else(|| find_export(index, run, [origin, sender], deadline))
+            .or_else(|| (sender != origin).then(find_source)?.map(Hop::new))
     };
-    let mut hops = Vec::from_iter(std::iter::successors(
-        Some(Hop::new(last_arrival)),
-        find_previous,
-    ));
+    let mut hops = Vec::from_iter(std::iter::successors(Some(last_hop), find_previous));
     hops.reverse();
     hops
+}
+
+/// Returns the first bundle with the run that a gateway of the origin's net sent or received, if `node`
+/// has a backhaul and is outside that net.
+fn find_export<'a>(
+    index: &'a FrameIndex<'a>,
+    run: &Run,
+    [origin, node]: [usize; 2],
+    deadline: HarnessMicros,
+) -> Option<Hop<'a>> {
+    let is_in_origin_net =
+        |gateway: usize| index.nodes[gateway].net_index == index.nodes[origin].net_index;
+    if !index.gateways.contains(&node) || is_in_origin_net(node) {
+        return None;
+    }
+    let exporters = (index.gateways.iter().copied()).filter(|gateway| is_in_origin_net(*gateway));
+    let arrivals = exporters.filter_map(|gateway| {
+        let mut items = run.bundles.iter().map(|&item| &index.items[item]);
+        let own_bundle = items.find_map(|item| {
+            let first = *item.copies.first()?;
+            (first.frame.get_sender() == gateway && first.end <= deadline).then_some((item, first))
+        });
+        own_bundle.or_else(|| find_arrival(index, &run.bundles, gateway, deadline))
+    });
+    Some(Hop {
+        is_exported: true,
+        ..Hop::new(arrivals.min_by_key(|(_, copy)| copy.end)?)
+    })
 }
 
 fn find_arrival<'a>(

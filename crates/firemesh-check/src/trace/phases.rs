@@ -35,6 +35,7 @@ impl PhaseTimes {
             };
         }
         let mut previous_is_uplink = None;
+        let mut arrival_phase = Phase::Verification;
         for hop in &path.hops {
             let is_uplink = hop.item.bundle.is_none();
             let queued_time = hop.first.get_queued_time();
@@ -46,7 +47,7 @@ impl PhaseTimes {
                     let accepted_time = (tracer.acceptance_times)
                         .get_time(hop.get_sender(), pair.origin, hop.item.slot)
                         .filter(|&time| time <= queued_time);
-                    times.extend_phase(Phase::Verification, accepted_time.unwrap_or(0));
+                    times.extend_phase(arrival_phase, accepted_time.unwrap_or(0));
                     match hop.is_requested(hop.first) {
                         true => Phase::Pull,
                         false => Phase::NodeQueue,
@@ -64,11 +65,15 @@ impl PhaseTimes {
             times.extend_phase(queue_phase, hop.first.get_start_time());
             times.extend_phase(air_phase, hop.first.end);
             times.extend_phase(repeat_phase, hop.delivery.end);
+            arrival_phase = match hop.is_exported {
+                true => Phase::Backhaul,
+                false => Phase::Verification,
+            };
         }
         let last_phase = match previous_is_uplink {
             None => Phase::Untraced,
             Some(true) => Phase::CollectorHold,
-            Some(false) => Phase::Verification,
+            Some(false) => arrival_phase,
         };
         times.extend_phase(last_phase, pair.shown_time);
         times

@@ -78,6 +78,13 @@ fn the_deadline_is_three_seconds() {
         ),
         (15, 10, 2)
     );
+    assert_eq!(
+        (
+            report.late_pairs.local_count,
+            report.timeline[0].local_late_pairs
+        ),
+        (15, 2)
+    );
 }
 
 #[test]

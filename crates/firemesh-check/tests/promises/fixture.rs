@@ -31,6 +31,9 @@ impl Run {
             kind: NodeKind::Crew,
             source_delay_ms: [0.0; 2],
             is_enrolled_late: false,
+            net_index: Some(0),
+            second_net_index: None,
+            backhaul: None,
         };
         let header = Header {
             scenario: "test".into(),
@@ -443,6 +446,7 @@ pub fn create_entry(update: SignedUpdate) -> PictureEntry {
         trust: Trust::Trusted,
         suspicion: None,
         is_from_before_restart: false,
+        age_offset_ms: 0,
     }
 }
 

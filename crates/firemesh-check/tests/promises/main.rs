@@ -6,6 +6,7 @@ mod brute_force;
 mod connectivity;
 mod delivery;
 mod fixture;
+mod messages;
 mod monotonicity;
 mod overload;
 mod phases;

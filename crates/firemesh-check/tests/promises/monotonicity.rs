@@ -99,6 +99,37 @@ fn the_limit_on_an_age_grows_by_the_width_of_the_source_delay() {
 }
 
 #[test]
+fn the_maximum_age_is_never_below_the_true_one() {
+    let mut run = Run::new(2, 20.0);
+    run.header.nodes[1].source_delay_ms = [100.0, 400.0];
+    let clean = run.play();
+    let publish_bound = |error_ms| {
+        let FeedEvent::TimeSet(max_base) = create_time_event(error_ms) else {
+            unreachable!();
+        };
+        let origin = firemesh_types::TimeOrigin::Receiver;
+        clean.with(|run| {
+            run.publish(1, 4.0, create_time_event(-300));
+            let bound = firemesh_types::TimeBound { max_base, origin };
+            run.publish(1, 5.0, FeedEvent::TimeBoundSet(bound));
+        })
+    };
+    publish_bound(0).assert_passes();
+    publish_bound(-1).assert_violations(&[(Clause::MaxAgeTooLow, 1)]);
+}
+
+#[test]
+fn an_age_offset_counts_towards_the_error_of_the_age() {
+    let clean = Run::new(2, 20.0).play();
+    let unit = firemesh_types::UnitId(0);
+    let publish_offset = |offset_ms| {
+        clean.with(|run| run.publish(1, 5.0, FeedEvent::AgeOffsetSet { unit, offset_ms }))
+    };
+    publish_offset(200).assert_passes();
+    publish_offset(201).assert_violations(&[(Clause::WrongAge, 1)]);
+}
+
+#[test]
 fn a_stored_entry_needs_a_true_age_and_no_false_mark() {
     let mut run = Run::new(2, 20.0);
     run.restart(1, 17.0..18.0, DiskMode::Intact);

@@ -6,6 +6,9 @@ use firemesh_types::{Monotonic, UnitId};
 
 use crate::parameters::*;
 
+/// With more returns, the gateways are catching up on other nets.
+const IMPORT_RETURN_RATE_HZ: f64 = 10.0;
+
 pub struct Convergence {
     /// When the last convergence began.
     pub start_ms: Ms,
@@ -14,6 +17,8 @@ pub struct Convergence {
     senders_ahead: [(UnitId, Ms); 2],
     /// In milliseconds, so that units that keep returning cannot hide a silent one.
     budget: Budget,
+    /// Each return of a thinned unit takes one.
+    import_budget: Budget,
 }
 
 impl Default for Convergence {
@@ -23,6 +28,7 @@ impl Default for Convergence {
             start_ms: NEVER,
             senders_ahead: [(UnitId(0), NEVER); 2],
             budget: Budget::new(1000.0 * CONVERGENCE_SHARE, MAX_CONVERGENCE_MS as f64),
+            import_budget: Budget::new(IMPORT_RETURN_RATE_HZ, 2.0 * IMPORT_RETURN_RATE_HZ),
         }
     }
 }
@@ -46,6 +52,16 @@ impl Convergence {
         now_ms < self.end_ms + CONVERGENCE_MS
             && (self.senders_ahead.iter())
                 .any(|(sender, heard_ms)| *sender != requester && now_ms - heard_ms < ROUND_MS)
+    }
+
+    pub fn observe_import_return(&mut self, now: Monotonic) {
+        self.import_budget.try_spend(now, 1.0);
+    }
+
+    /// Returns whether the thinned heads that look silent are about to be superseded.
+    pub fn are_imports_returning(&mut self, now: Monotonic) -> bool {
+        self.import_budget.has_balance(now);
+        self.import_budget.get_fill_fraction() < 0.9
     }
 
     /// Returns whether this starts a convergence.

@@ -7,6 +7,7 @@ use firemesh_types::{RadioProfile, Slot, find_percentile};
 
 use crate::parameters::*;
 use crate::rounds::RoundTiming;
+use crate::state::thinning::{Demand, Thinning};
 use crate::wire::broadcast::{LENGTH_BITS, OVERHEAD_BYTES};
 
 /// The mean sizes that the prediction uses.
@@ -15,14 +16,24 @@ const BUNDLE_HEADER_BYTES: f64 = 64.0;
 const MEMBER_BYTES: f64 = 6.6;
 const FIX_BYTES: f64 = 1.1;
 const DIGEST_BYTES: f64 = 90.0;
+/// With its part of a bundle's header.
+pub const IMPORTED_RUN_BYTES: f64 = 12.5;
+/// The channel's share for other nets' bundles, with every forwarder's copies.
+pub const IMPORT_SHARE: f64 = 0.2;
+/// What a forwarder sends for each byte of those, with parity and repairs at 40% loss.
+pub const IMPORT_REDUNDANCY: f64 = 2.0;
 /// Frames sent for each one needed at 40% loss, if the sender learns of every loss.
 const REPEAT_FACTOR: f64 = 1.8;
+/// A broadcast has four bits for it.
+const MAX_PROPOSAL: u64 = 16;
 /// The plan's size for a large fleet of which nothing is known.
 const INITIAL_PLAN_SIZE: f64 = 10.0;
 /// The units that are taken to run for each that has been heard, on a channel that stays calm.
 const MIN_UNIT_FACTOR: f64 = 4.0;
 /// Each congested round doubles that factor, and each other round multiplies it by this.
 const UNIT_FACTOR_DECAY: f64 = 0.97;
+/// The cadence does not fall while the live units exceed their running mean by this factor.
+const MAX_STEADY_GROWTH: f64 = 1.02;
 /// A larger roster can fill the channel so that a node hears only few of its units.
 const MAX_SMALL_ROSTER_COUNT: usize = 200;
 
@@ -30,6 +41,8 @@ pub struct Load {
     radio: RadioProfile,
     timing: Timing,
     unit_count: f64,
+    /// The units of other nets that have arrived lately.
+    pub imported_unit_count: usize,
     /// Until then every unit of the roster counts as running.
     full_roster_until_ms: Ms,
     unit_factor: f64,
@@ -41,13 +54,16 @@ pub struct Load {
     /// The cadence that this node asks for in its broadcasts.
     pub proposed_cadence: u64,
     predicted_cadence: u64,
+    /// False until the first `update`.
+    has_prediction: bool,
+    /// Over the last rounds.
+    mean_live_count: f64,
     is_near_flood: bool,
     /// When congestion last raised the cadence.
     congested_ms: Ms,
     /// How long that outlasts the congestion.
     hold_ms: Ms,
-    /// The loss of uplinks that origins cannot sense.
-    uplink_loss: f64,
+    unsensed_loss: f64,
     repeat_factor: f64,
     /// From 0 while two fixes per signature fit, to 1 when airtime is worth more than latency, as on any
     /// slow channel.
@@ -58,6 +74,8 @@ pub struct Load {
     pub spare_member_count: usize,
     /// Of the runs that were new in this slot.
     arrival_ages_ms: Vec<Ms>,
+    /// Of one hop on an idle channel.
+    pub latency_ms: Ms,
     /// How much later than expected most runs arrive.
     lateness_ms: Ms,
     /// How long broadcasts wait for the air, where 1 is the most of a channel that keeps up. It
@@ -71,11 +89,49 @@ pub struct Load {
     pub disturbed_ms: Ms,
     /// True if even the highest cadence does not fit, so that far units age.
     pub is_past_capacity: bool,
+    pub thinning: Thinning,
 }
 
 /// Returns the usual size of a fleet's plans.
 pub fn estimate_plan_size(unit_count: usize) -> f64 {
     INITIAL_PLAN_SIZE.min((unit_count as f64).sqrt() / 2.0)
+}
+
+/// Returns the bytes of the bundles of one signing period.
+fn predict_stream_bytes(unit_count: f64, plan_size: f64, cadence: u64) -> f64 {
+    unit_count * (MEMBER_BYTES + FIX_BYTES * cadence as f64) + 2.0 * plan_size * BUNDLE_HEADER_BYTES
+}
+
+/// What a fleet needs of the channel, at the cadence that its nodes choose.
+pub struct LoadPrediction {
+    /// Of uplinks and pushes.
+    pub share: f64,
+    pub cadence: u64,
+    pub is_past_capacity: bool,
+}
+
+/// Returns the nodes' own prediction, which allows for jamming of 40%, with `fading_loss` on top.
+pub fn predict_load(
+    radio: RadioProfile,
+    slot_ms: u32,
+    unit_count: usize,
+    member_count: f64,
+    fading_loss: f64,
+) -> LoadPrediction {
+    let mut load = Load::new(radio, Timing::from_slot_ms(slot_ms.into()));
+    load.update(
+        unit_count,
+        unit_count,
+        member_count,
+        [1.0 - fading_loss, 0.0],
+        0.4,
+        false,
+    );
+    LoadPrediction {
+        share: load.predict_share(load.predicted_cadence, fading_loss),
+        cadence: load.predicted_cadence,
+        is_past_capacity: load.is_past_capacity,
+    }
 }
 
 impl Load {
@@ -84,23 +140,28 @@ impl Load {
             radio,
             timing,
             unit_count: 1.0,
+            imported_unit_count: 0,
             full_roster_until_ms: NEVER,
             unit_factor: MIN_UNIT_FACTOR,
             is_fleet_small: false,
             plan_size: INITIAL_PLAN_SIZE,
             cadence: timing.get_max_cadence(),
             is_past_capacity: false,
+            thinning: Thinning::default(),
             proposed_cadence: timing.get_max_cadence(),
             predicted_cadence: timing.get_max_cadence(),
+            has_prediction: false,
+            mean_live_count: 0.0,
             congested_ms: NEVER,
             hold_ms: CADENCE_HOLD_MS,
             is_near_flood: false,
-            uplink_loss: 0.0,
+            unsensed_loss: 0.0,
             repeat_factor: REPEAT_FACTOR,
             scarcity: 1.0,
             idle_share: 0.0,
             spare_member_count: 0,
             arrival_ages_ms: Vec::new(),
+            latency_ms: 0,
             lateness_ms: 0,
             congestion: 0.0,
             recent_congestion: [0.0; 4],
@@ -162,10 +223,9 @@ impl Load {
                 * (suspect_ratio - 0.2).max(0.0)
                 * (1.0 - unsensed_loss / 0.4).max(0.0);
         // Junk hides from an origin which dwells are jammed.
-        self.uplink_loss = if self.radio.has_send_reports && !is_near_flood {
-            unsensed_loss
-        } else {
-            frame_loss
+        self.unsensed_loss = match self.radio.has_send_reports && is_near_flood {
+            true => frame_loss,
+            false => (unsensed_loss - MIN_PARITY_LOSS).max(0.0),
         };
         self.unit_count = unit_count.max(1) as f64;
         let missing_fraction = 1.0 - (live_count as f64 / self.unit_count).min(1.0);
@@ -196,7 +256,18 @@ impl Load {
         };
         let cadence = (1..=self.timing.get_max_cadence()).find(fits);
         self.is_past_capacity = cadence.is_none();
-        self.predicted_cadence = cadence.unwrap_or(self.timing.get_max_cadence());
+        let cadence = cadence.unwrap_or(self.timing.get_max_cadence());
+        // Just after a heal, the plans are those of one side. An IP radio would queue what does not fit.
+        let is_growing = live_count as f64 > MAX_STEADY_GROWTH * self.mean_live_count;
+        self.mean_live_count = self.mean_live_count.midpoint(live_count as f64);
+        let is_held = !self.radio.has_send_reports
+            && self.unit_count >= MIN_PHASED_UNIT_COUNT
+            && self.has_prediction
+            && (is_growing || self.get_peak_congestion() >= 1.0);
+        if cadence > self.predicted_cadence || !is_held {
+            self.predicted_cadence = cadence;
+        }
+        self.has_prediction = true;
         self.idle_share =
             (IDLE_LOAD_SHARE - self.predict_share(self.cadence, unsensed_loss)).max(0.0);
         // One burst fills a slow channel for seconds.
@@ -210,6 +281,51 @@ impl Load {
         };
     }
 
+    /// Call it once in each round. Unlike the cadence, the stride follows only the units and the loss that the node observes.
+    pub fn update_thinning(
+        &mut self,
+        now_ms: Ms,
+        live_count: usize,
+        member_count: usize,
+        frame_loss: Option<f64>,
+    ) {
+        let (cadence, unit_count) = (self.timing.get_max_cadence(), live_count as f64);
+        let stream_bytes = predict_stream_bytes(unit_count, member_count as f64, cadence);
+        let factor = if self.radio.has_send_reports {
+            1.0
+        } else {
+            IP_DEMAND_FACTOR
+        };
+        let demand = Demand {
+            uplink_share: factor * self.predict_uplink_share(unit_count, cadence),
+            member_share: factor * self.predict_copy_share(stream_bytes, cadence, REPEAT_FACTOR),
+            member_count,
+        };
+        let was_disturbed = now_ms - self.disturbed_ms < THINNING_ROUND_COUNT as Ms * ROUND_MS;
+        self.thinning.update(demand, frame_loss, was_disturbed);
+    }
+
+    /// Returns the cadence for the node's broadcasts. Each step above the highest cadence is one of the stride.
+    pub fn encode_proposal(&self) -> u8 {
+        let is_max = self.proposed_cadence == self.timing.get_max_cadence();
+        let step_count = if is_max {
+            self.thinning.proposed_stride - 1
+        } else {
+            0
+        };
+        (self.proposed_cadence + step_count).min(MAX_PROPOSAL) as u8
+    }
+
+    /// Returns the stride, given the neighbours' results of `encode_proposal`.
+    pub fn agree_on_stride(&self, proposals: &[u64]) -> u64 {
+        let max_cadence = self.timing.get_max_cadence();
+        let strides = (proposals.iter()).map(|proposal| 1 + proposal.saturating_sub(max_cadence));
+        match self.cadence == max_cadence {
+            true => self.thinning.agree_on_stride(strides),
+            false => 1,
+        }
+    }
+
     /// Call it once in each slot. Neighbours must share a cadence to share bundles, so the node
     /// takes the median of their proposals and its own.
     pub fn update_cadence(
@@ -221,7 +337,7 @@ impl Load {
         is_joining: bool,
     ) {
         let age_ms = find_percentile(std::mem::take(&mut self.arrival_ages_ms), 50).unwrap_or(0);
-        self.lateness_ms = (age_ms - ON_TIME_AGE_MS)
+        self.lateness_ms = (age_ms - ON_TIME_AGE_MS - ON_TIME_LATENCY_COUNT * self.latency_ms)
             .clamp(0, LIVE_MS / 2)
             .midpoint(self.lateness_ms);
 
@@ -311,21 +427,23 @@ impl Load {
         (self.lateness_ms as f64 * self.congestion.min(1.0) * BACKLOG_FACTOR) as Ms
     }
 
-    /// Returns how long a collector waits for repeats. Every step takes longer where origins cannot
-    /// sense their losses, and under congestion.
+    /// Returns how long after the first uplinks a collector makes its first bundle.
     pub fn get_collect_ms(&self) -> Ms {
-        let margin_ms = LOSS_MARGIN_MS as f64 * self.uplink_loss / 0.4;
-        let extension_ms = CONGESTED_COLLECT_MS * (self.congestion - 0.7).max(0.0)
-            + self.scarcity * SCARCE_COLLECT_MS;
         COLLECT_MS
-            + (margin_ms + extension_ms) as Ms
+            + self.get_fading_margin_ms()
+            + (self.scarcity
+                * (self.scale_wait_ms(SCARCE_COLLECT_MS) - SCARCE_COLLECT_MS).max(0) as f64)
+                as Ms
             + (COLLECT_FRAME_COUNT * self.get_frame_ms() as f64) as Ms
     }
 
-    /// Returns the age of a slot until which its collectors poll.
-    pub fn get_uplink_end_ms(&self) -> Ms {
-        let extension = ((self.congestion - MAX_SLACK_CONGESTION) / 3.0).clamp(0.0, 1.0);
-        self.timing.get_uplink_end_ms() + (extension * MAX_UPLINK_EXTENSION_MS as f64) as Ms
+    /// Returns how often all units can repeat their uplinks within `BLIND_SHARE` of the channel.
+    pub fn get_blind_interval_ms(&self) -> Ms {
+        let uplink_share = self.unit_count * self.get_cost(UPLINK_BYTES as usize)
+            / (self.get_period_s(self.cadence) * self.get_bytes_per_s());
+        let end_ms =
+            (self.timing.get_uplink_end_ms() as f64).min(1000.0 * self.get_period_s(self.cadence));
+        (end_ms * uplink_share / BLIND_SHARE) as Ms
     }
 
     /// Returns a value that rises from 0 while the channel has room, to 1 when it has none.
@@ -333,14 +451,34 @@ impl Load {
         ((self.congestion - CALM_CONGESTION) / PRESSURE_SPAN).clamp(0.0, 1.0)
     }
 
+    /// Returns a value that rises from 0 while queues come from bursts and drain, to 1 when they stand.
+    pub fn get_queue_persistence(&self) -> f64 {
+        ((self.congestion - BURST_CONGESTION) / PERSISTENCE_SPAN).clamp(0.0, 1.0)
+    }
+
     /// Returns over how many slots the signatures of one period are spread. A small fleet signs in
     /// one, because its bundles would otherwise be mostly overhead.
-    pub fn get_phase_count(&self) -> u64 {
+    pub fn get_sector_count(&self) -> u64 {
         if self.unit_count < MIN_PHASED_UNIT_COUNT {
             1
         } else {
             self.cadence
         }
+    }
+
+    /// Returns the age of a slot at which the first fix of its runs is late.
+    pub fn get_deadline_age_ms(&self) -> Ms {
+        DEADLINE_MS - (self.cadence as Ms - 1) * self.timing.slot_ms
+    }
+
+    /// Stretches a wait for repairs by the time that the signing interval leaves.
+    pub fn scale_wait_ms(&self, wait_ms: Ms) -> Ms {
+        wait_ms * self.get_deadline_age_ms() / UNSCALED_BUDGET_MS
+    }
+
+    /// Returns how much longer a collector waits, because parity makes each further bundle expensive.
+    pub fn get_fading_margin_ms(&self) -> Ms {
+        (FADING_MARGIN_MS * self.unsensed_loss / 0.4) as Ms
     }
 
     pub fn get_peak_congestion(&self) -> f64 {
@@ -375,6 +513,15 @@ impl Load {
         length as f64 + f64::from(self.radio.frame_overhead_bytes)
     }
 
+    pub fn get_airtime_ms(&self, length: usize) -> f64 {
+        1000.0 * self.get_cost(length) / self.get_bytes_per_s()
+    }
+
+    /// Returns the estimated number of units that share the channel, at least 1.
+    pub fn get_unit_count(&self) -> usize {
+        (self.unit_count as usize).max(1)
+    }
+
     /// Returns the bytes a second of `share` that fall to one of all units.
     pub fn get_unit_rate(&self, share: f64) -> f64 {
         share * self.get_bytes_per_s() / self.unit_count
@@ -388,7 +535,14 @@ impl Load {
 
     /// Returns the bytes a second of all bundles, sent once.
     pub fn get_stream_rate(&self) -> f64 {
-        self.predict_stream_bytes(self.cadence) / self.get_period_s(self.cadence)
+        predict_stream_bytes(self.unit_count, self.plan_size, self.cadence)
+            / self.get_period_s(self.cadence)
+    }
+
+    /// Returns the airtime in which `member_count` forwarders send one run of `unit_count` imported units.
+    pub fn get_import_cost_s(&self, unit_count: usize, member_count: f64) -> f64 {
+        unit_count as f64 * IMPORTED_RUN_BYTES * member_count * IMPORT_REDUNDANCY
+            / self.get_bytes_per_s()
     }
 
     /// Returns how many senders of one item a requester may need.
@@ -418,12 +572,9 @@ impl Load {
     /// How long the first uplinks of one slot take on air, over which they are spread.
     pub fn get_uplink_window_ms(&self) -> Ms {
         let bytes =
-            self.unit_count / self.get_phase_count() as f64 * self.get_cost(UPLINK_BYTES as usize);
-        let scarce_factor = match self.radio.has_send_reports {
-            true => SCARCE_WINDOW_FACTOR,
-            false => SCARCE_IP_WINDOW_FACTOR,
-        };
-        (((WINDOW_FACTOR + scarce_factor * self.scarcity) * bytes / self.get_bytes_per_s()) as Ms)
+            self.unit_count / self.get_sector_count() as f64 * self.get_cost(UPLINK_BYTES as usize);
+        (((WINDOW_FACTOR + SCARCE_WINDOW_FACTOR * self.scarcity) * bytes / self.get_bytes_per_s())
+            as Ms)
             .clamp(10, self.timing.slot_ms / 2)
     }
 
@@ -445,25 +596,29 @@ impl Load {
         cadence as f64 * self.timing.slot_ms as f64 / 1000.0
     }
 
-    fn predict_stream_bytes(&self, cadence: u64) -> f64 {
-        self.unit_count * (MEMBER_BYTES + FIX_BYTES * cadence as f64)
-            + 2.0 * self.plan_size * BUNDLE_HEADER_BYTES
+    fn predict_share(&self, cadence: u64, unsensed_loss: f64) -> f64 {
+        self.predict_uplink_share(self.unit_count, cadence)
+            + self.plan_size * self.predict_member_share(cadence, unsensed_loss)
+            + (self.get_import_cost_s(self.imported_unit_count, self.plan_size)
+                / self.get_period_s(cadence))
+            .min(IMPORT_SHARE)
     }
 
-    fn predict_share(&self, cadence: u64, unsensed_loss: f64) -> f64 {
-        let uplink_bytes = self.unit_count * self.get_cost(UPLINK_BYTES as usize) * REPEAT_FACTOR;
+    fn predict_uplink_share(&self, unit_count: f64, cadence: u64) -> f64 {
+        let uplink_bytes = unit_count * self.get_cost(UPLINK_BYTES as usize) * REPEAT_FACTOR;
         uplink_bytes / self.get_period_s(cadence) / self.get_bytes_per_s()
-            + self.plan_size * self.predict_member_share(cadence, unsensed_loss)
     }
 
     fn predict_member_share(&self, cadence: u64, unsensed_loss: f64) -> f64 {
-        let stream_bytes = self.predict_stream_bytes(cadence);
+        let stream_bytes = predict_stream_bytes(self.unit_count, self.plan_size, cadence);
+        // Parity must also cover the variance of the losses that the sender cannot sense.
+        let parity_factor = PARITY_FACTOR * (unsensed_loss - MIN_PARITY_LOSS).max(0.0).sqrt();
+        self.predict_copy_share(stream_bytes, cadence, self.repeat_factor + parity_factor)
+    }
+
+    fn predict_copy_share(&self, stream_bytes: f64, cadence: u64, repeat_factor: f64) -> f64 {
         let frame_count = stream_bytes / (1.5 * self.get_coded_payload() as f64) + cadence as f64;
         let copy_bytes = stream_bytes + frame_count * self.get_cost(OVERHEAD_BYTES);
-        // Parity must also cover the variance of the losses that the sender cannot sense.
-        let push_bytes = copy_bytes
-            * (self.repeat_factor
-                + PARITY_FACTOR * (unsensed_loss - MIN_PARITY_LOSS).max(0.0).sqrt());
-        push_bytes / self.get_period_s(cadence) / self.get_bytes_per_s()
+        copy_bytes * repeat_factor / self.get_period_s(cadence) / self.get_bytes_per_s()
     }
 }

@@ -6,5 +6,8 @@ pub mod outbox;
 pub mod peers;
 pub mod planner;
 pub mod push_audit;
+pub mod repair_clock;
+pub mod sectors;
 pub mod store;
+pub mod thinning;
 pub mod verification_pacer;

@@ -3,12 +3,12 @@
 //! Each data frame has a chance of arriving, which the sensor and the measured loss give. A batch
 //! of items is done when the symbols that probably arrived exceed the batch by a margin.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use firemesh_link::budget::Budget;
 use firemesh_replica::item::ItemId;
 use firemesh_types::Slot;
+use smallvec::SmallVec;
 
 use crate::parameters::*;
 use crate::wire::item::Item;
@@ -44,7 +44,11 @@ pub struct SendState {
     repair_count: usize,
     last_ms: Ms,
     /// The frames with the item that may have arrived.
-    copy_count: u8,
+    pub copy_count: u8,
+    /// The sequence numbers of the frames that had it.
+    sequences: SmallVec<[u16; 4]>,
+    /// True once one of those has probably arrived.
+    has_arrived: bool,
     /// True once another sender has listed the item.
     is_confirmed: bool,
 }
@@ -92,17 +96,6 @@ pub struct Outbox {
     pub credit_budget: Budget,
     /// Set from when a proof is queued until it is no longer pending. A proof does not yield.
     pub has_proof: bool,
-    pub perimeter: PerimeterStream,
-}
-
-/// The fragments of the perimeter that are still to be queued. They go one at a time, because a
-/// burst of long frames would pass for congestion, and expire in the queue.
-#[derive(Default)]
-pub struct PerimeterStream {
-    pub fragments: VecDeque<Arc<[u8]>>,
-    pub next_ms: Ms,
-    /// When a neighbour last sent a fragment of a long record.
-    pub heard_ms: Option<Ms>,
 }
 
 impl Outgoing {
@@ -314,6 +307,8 @@ impl Outbox {
         item.sends.repair_count += 1;
         item.sends.is_requested = true;
         (item.sends.repeat_count, item.sends.copy_count) = (0, 0);
+        item.sends.sequences.clear();
+        item.sends.has_arrived = false;
         self.push_item(item);
         Some(length)
     }
@@ -378,23 +373,12 @@ impl Outbox {
             })
     }
 
-    /// `items` are of one generation. An item that was lost `n` times goes out `n` times without a
-    /// wait for the outcomes, up to `max_copy_count`.
-    pub fn count_plain(
-        &mut self,
-        now_ms: Ms,
-        sequence: u16,
-        mut items: Vec<Outgoing>,
-        max_copy_count: u8,
-    ) {
+    /// `items` are of one generation.
+    pub fn count_plain(&mut self, now_ms: Ms, sequence: u16, mut items: Vec<Outgoing>) {
         for item in &mut items {
             item.sends.last_ms = now_ms;
             item.sends.copy_count += 1;
-            if item.generation.is_live
-                && item.sends.copy_count < item.sends.repeat_count.min(max_copy_count)
-            {
-                self.push_item(item.clone());
-            }
+            item.sends.sequences.push(sequence);
         }
         let id = items[0].generation;
         if self
@@ -450,6 +434,9 @@ impl Outbox {
         ratios: [f64; 2],
         residual_loss: f64,
     ) {
+        if is_clear {
+            self.confirm_frame(sequence);
+        }
         let mut lost = Vec::new();
         for generation in &mut self.generations {
             for batch in &mut generation.batches {
@@ -474,6 +461,7 @@ impl Outbox {
                     let is_lost = |item: &mut Outgoing| {
                         frame.item_ids.contains(&item.id)
                             && item.sends.copy_count == 0
+                            && !item.sends.has_arrived
                             && item.sends.repeat_count < MAX_REPEAT_COUNT
                             && !item.sends.is_sent_once
                             && (1.0 - ratios[1]).powi(i32::from(item.sends.repeat_count) + 1)
@@ -487,6 +475,48 @@ impl Outbox {
             item.sends.repeat_count += 1;
             self.push_item(item);
         }
+    }
+
+    /// Cancels the repeats of the items of a frame that has arrived, unless a listener has asked for them.
+    pub fn confirm_frame(&mut self, sequence: u16) {
+        let is_confirmed = |item: &mut Outgoing| item.sends.sequences.contains(&sequence);
+        for item in self
+            .generations
+            .iter_mut()
+            .flat_map(|generation| &mut generation.items)
+        {
+            item.sends.has_arrived |= is_confirmed(item);
+        }
+        for mut item in self.queue.extract_if(.., is_confirmed) {
+            item.sends.has_arrived = true;
+            let mut generations = self.generations.iter_mut();
+            if let Some(generation) =
+                generations.find(|generation| generation.id == item.generation)
+                && generation.items.iter().all(|other| other.id != item.id)
+            {
+                generation.items.push(item);
+            }
+        }
+    }
+
+    /// Returns the sent bundles that may not have arrived, each with the time of its last copy.
+    pub fn iter_unconfirmed(&self) -> impl Iterator<Item = (&Outgoing, Ms)> {
+        let live = self
+            .generations
+            .iter()
+            .filter(|generation| generation.id.is_live);
+        (live.flat_map(|generation| &generation.items))
+            .filter(|item| {
+                !item.sends.has_arrived
+                    && item.sends.sequences.len() < MAX_COPY_COUNT
+                    && !self.is_queued(item.id)
+            })
+            .map(|item| (item, item.sends.last_ms))
+    }
+
+    /// Drops a queued bundle, unless it is the node's own or a listener has asked for it.
+    pub fn cancel_push(&mut self, id: ItemId) {
+        (self.queue).retain(|item| item.id != id || item.rank == 0 || item.sends.is_requested);
     }
 
     /// Closes the batches that need no more parity and wait for no outcome.
@@ -546,10 +576,10 @@ mod tests {
     }
 
     /// Empties the queue at 100 ms, gives each frame the outcome, and returns the number of frames.
-    fn send_queue(outbox: &mut Outbox, is_clear: bool, max_copy_count: u8) -> u16 {
+    fn send_queue(outbox: &mut Outbox, is_clear: bool) -> u16 {
         let mut count = 0;
         while let Some(item) = outbox.queue.pop() {
-            outbox.count_plain(100, count, vec![item], max_copy_count);
+            outbox.count_plain(100, count, vec![item]);
             count += 1;
         }
         (0..count).for_each(|sequence| outbox.set_outcome(sequence, is_clear, RATIOS, 0.0));
@@ -560,11 +590,11 @@ mod tests {
     #[test]
     fn an_own_bundle_is_sent_again_until_a_digest_lists_it() {
         let mut outbox = create_outbox();
-        send_queue(&mut outbox, true, 1);
+        send_queue(&mut outbox, true);
         outbox.confirm_own_items(99, |_| false);
         assert!(!outbox.is_queued(ID));
         outbox.confirm_own_items(100, |_| false);
-        assert_eq!(send_queue(&mut outbox, true, 1), 1);
+        assert_eq!(send_queue(&mut outbox, true), 1);
         outbox.confirm_own_items(100, |_| true);
         outbox.confirm_own_items(100, |_| false);
         assert!(!outbox.is_queued(ID));
@@ -575,7 +605,7 @@ mod tests {
         let mut outbox = create_outbox();
         let count_frames = |_| {
             outbox.confirm_own_items(100, |_| false);
-            usize::from(send_queue(&mut outbox, true, 1))
+            usize::from(send_queue(&mut outbox, true))
         };
         assert_eq!(
             (0..20).map(count_frames).sum::<usize>(),
@@ -584,10 +614,25 @@ mod tests {
     }
 
     #[test]
-    fn copies_grow_with_each_loss_and_end_with_an_arrival() {
+    fn a_lost_bundle_is_sent_again_until_it_arrives() {
         let mut outbox = create_outbox();
-        let outcomes = [false, false, false, false, true, true];
-        let counts = outcomes.map(|is_clear| send_queue(&mut outbox, is_clear, 3));
-        assert_eq!(counts, [1, 1, 2, 3, 3, 0]);
+        let outcomes = [false, false, true, true];
+        assert_eq!(
+            outcomes.map(|is_clear| send_queue(&mut outbox, is_clear)),
+            [1, 1, 1, 0]
+        );
+    }
+
+    #[test]
+    fn a_late_receipt_cancels_the_repeat_but_not_a_later_repair() {
+        let mut outbox = create_outbox();
+        send_queue(&mut outbox, false);
+        assert!(outbox.is_queued(ID));
+        outbox.confirm_frame(0);
+        assert!(!outbox.is_queued(ID));
+        assert_eq!(outbox.iter_unconfirmed().count(), 0);
+        assert!(outbox.resend_item(ID, 100, MAX_REPAIR_COUNT).is_some());
+        outbox.confirm_frame(0);
+        assert!(outbox.is_queued(ID));
     }
 }

@@ -6,29 +6,30 @@ use std::collections::BTreeMap;
 
 use firemesh_link::budget::Budget;
 use firemesh_link::transit::Transit;
+use firemesh_link::window_minimum::WindowMinimum;
 use firemesh_types::{KeyId, Ms, NEVER, UnitId, find_percentile};
 
-use crate::parameters::{IDLE_DELAY_MS, IP_DELAY_PERCENTILE, LIAR_UNFULFILLED_COUNT, ROUND_MS};
+use crate::parameters::{IP_DELAY_PERCENTILE, LIAR_UNFULFILLED_COUNT, ROUND_MS};
 use crate::state::push_audit::PushAudit;
 use crate::wire::broadcast::{Broadcast, REPORT_COUNT};
 
 const RETENTION_MS: Ms = 10_000;
-/// How far behind a sender's clock is taken to be at most, until its frames show otherwise.
-const INITIAL_OFFSET_MS: Ms = 10;
-/// A clock that a round trip shows to be this far behind has a late position source.
-const LATE_SOURCE_MS: Ms = 200;
-/// A sender that is further ahead does not stay so.
-const MAX_LEAD_MS: Ms = 100;
 const MAX_DELAY_MS: Ms = 300;
-const QUEUE_MEMORY_MS: Ms = 60_000;
-/// A shorter least transit time is airtime, and a longer one a standing queue or a late position source.
-const IP_LATENCY_MS: std::ops::Range<Ms> = 15..150;
-/// What the least transit time rises by in each slot.
-const TRANSIT_DRIFT_MS: f64 = 0.25;
-/// A constant part of a peer's delay that is no longer than this is airtime or rounding.
-const MAX_AIRTIME_MS: Ms = 5;
-/// A full buffer's delay is constant too, so the part of a peer's delay above this counts as a queue.
-const MAX_CONSTANT_DELAY_MS: Ms = 400;
+/// A full buffer has a constant delay too. Two hops of this leave no time for a repeat, so the rest counts as a queue.
+const MAX_LATENCY_MS: Ms = 900;
+/// The latency follows the least round trip of one to two such windows. On an idle channel no queue can last, so the short one applies.
+const LATENCY_WINDOW_MS: Ms = 300_000;
+const IDLE_LATENCY_WINDOW_MS: Ms = 5000;
+/// A queue stands if it has delayed every uplink of one to two such windows, by more than the margin.
+const STANDING_WINDOW_MS: Ms = 1000;
+const STANDING_MARGIN_MS: Ms = 15;
+const MAX_JITTER_MS: Ms = 50;
+/// At this spread of the transit times, a new frame weighs as much as all earlier ones.
+const AVERAGED_SPREAD_MS: Ms = 25;
+/// How long a peer's last frame counts towards the contention, besides the wait for the air.
+const CONTENTION_WINDOW_MS: Ms = 100;
+const LONG_DELAY_WINDOW_MS: Ms = 150;
+const LONG_DELAY_PERCENTILE: usize = 75;
 const MAX_PEER_COUNT: usize = 256;
 /// How long a peer's last frame counts towards the delay.
 const DELAY_WINDOW_MS: Ms = 300;
@@ -80,37 +81,38 @@ pub struct Peer {
     /// The running means of their ratios.
     mean_ratios: [Option<f64>; 2],
 
+    /// By how much its last frames took longer than its fastest, and the last one's airtime.
     pub delay_ms: Ms,
-    /// By how much its last transit time exceeded the constant part.
-    excess_transit_ms: Ms,
-    /// When the last frame that it confirmed had left, and by how much `delay_ms` exceeded the round trip.
-    round_trip: (Ms, Ms),
+    pub airtime_ms: f64,
 }
 
 pub struct Peers {
-    /// The least time that any signed frame has taken. It rises slowly, in case a clock was wrong.
-    min_transit_ms: Option<f64>,
-    /// Until then no delay counts as latency, because a longer one has shown a queue.
-    queue_until_ms: Ms,
     peers: Vec<Peer>,
-    /// By unit: the least difference between this node's time and a frame's, which is the clocks' offset.
-    min_offsets_ms: Vec<Ms>,
     /// Outlasts `peers`, so that a sender which returns during a queue is measured against its earlier frames.
     transits: BTreeMap<UnitId, Transit>,
-    /// The offset of the units whose frames have shown no lower one.
-    initial_offset_ms: Ms,
+    /// The least of the round trips that polls have stated, for the latency and for a standing queue.
+    long_round_trip: WindowMinimum,
+    short_round_trip: WindowMinimum,
+    /// The time between the batches in which this node's radio delivers frames, or 0.
+    pub batch_interval_ms: Ms,
+    /// How long the frames that arrive now have waited for this node's processor.
+    pub receive_lag_ms: Ms,
+    /// True if the fleet is too small to keep a queue standing.
+    is_channel_idle: bool,
     /// The chance that a frame arrives if its sender found the dwell clear, and if it did not.
     pub delivery_ratios: [f64; 2],
     /// The samples of each so far.
     sample_counts: [f64; 2],
     /// How long broadcasts wait for the air.
+    pub queue_delay_ms: Ms,
+    /// That and the radio's latency: how long a frame takes to a neighbour.
     pub delay_ms: Ms,
-    /// The same without the constant part of each sender's delay.
-    pub variable_delay_ms: Ms,
-    /// The sum of the differences between the two in this slot.
-    constant_delay_sum_ms: Ms,
+    /// How long all of this node's last frames have waited.
+    pub own_wait_ms: Ms,
+    /// The part of the least transit time that is airtime, rounding or a usual wait.
+    latency_margin_ms: Ms,
     delay_percentile: usize,
-    /// The sum and the number of the values of `delay_ms` in this slot.
+    /// The sum and the number of the values of `queue_delay_ms` in this slot.
     delay_samples: (Ms, u32),
     pub heard_ms: Ms,
     /// The share of the peers' frames that are lost.
@@ -127,6 +129,11 @@ impl Peer {
     pub fn claims_duty(&self, round: u64) -> bool {
         (self.next_round.checked_sub(round))
             .is_some_and(|age| age < 4 && self.duty_mask >> age & 1 == 1)
+    }
+
+    /// Returns whether its last signed frame claimed duty in its own round and the next.
+    pub fn was_on_duty(&self) -> bool {
+        self.duty_mask & 0b11 == 0b11
     }
 
     /// Returns whether its last frame tells whether it is a member of `round`.
@@ -152,6 +159,12 @@ impl Peer {
     /// Takes the sequence number of any authentic frame.
     pub fn count_frame(&mut self, sequence: u16) {
         let step_count = u32::from(sequence.wrapping_sub(self.sequence));
+        if let age @ 1..=8 = self.sequence.wrapping_sub(sequence) {
+            // The gap that it left was counted as a loss.
+            self.mean_step_count = (self.mean_step_count - 0.15).max(1.0);
+            self.received_mask |= 1 << age;
+            return;
+        }
         self.sequence = sequence;
         if (1..=2 * REPORT_COUNT).contains(&step_count) {
             self.mean_step_count += (f64::from(step_count) - self.mean_step_count) * 0.15;
@@ -174,11 +187,11 @@ impl Peer {
         }
     }
 
-    fn get_variable_delay_ms(&self) -> Ms {
-        match self.delay_ms - self.excess_transit_ms > MAX_AIRTIME_MS {
-            true => (self.excess_transit_ms).max(self.delay_ms - MAX_CONSTANT_DELAY_MS),
-            false => self.delay_ms,
-        }
+    /// The radio adds a random delay of about `spread_ms`. The greater that is, the more frames are averaged.
+    fn add_delay(&mut self, delay_ms: Ms, spread_ms: Ms) {
+        self.delay_ms =
+            (AVERAGED_SPREAD_MS * delay_ms.max(0) + spread_ms * self.delay_ms + spread_ms / 2)
+                / (AVERAGED_SPREAD_MS + spread_ms);
     }
 
     fn count_reports(&mut self, reports: u32) {
@@ -199,16 +212,22 @@ impl Peers {
     pub fn new(has_send_reports: bool, is_channel_slow: bool) -> Self {
         Self {
             peers: Vec::new(),
-            min_offsets_ms: Vec::new(),
             transits: BTreeMap::new(),
-            initial_offset_ms: INITIAL_OFFSET_MS,
-            min_transit_ms: None,
-            queue_until_ms: NEVER,
+            long_round_trip: WindowMinimum::default(),
+            short_round_trip: WindowMinimum::default(),
+            is_channel_idle: false,
+            batch_interval_ms: 0,
+            receive_lag_ms: 0,
             delivery_ratios: [if is_channel_slow { 0.93 } else { 0.9 }, 0.3],
             sample_counts: [0.0; 2],
             delay_ms: 0,
-            variable_delay_ms: 0,
-            constant_delay_sum_ms: 0,
+            queue_delay_ms: 0,
+            own_wait_ms: 0,
+            latency_margin_ms: if has_send_reports || is_channel_slow {
+                30
+            } else {
+                4
+            },
             delay_percentile: if has_send_reports {
                 49
             } else {
@@ -258,14 +277,13 @@ impl Peers {
         1.0 - self.delivery_ratios[0]
     }
 
-    /// `offset_ms` is this node's time less the frame's, and `round` is the frame's.
+    /// `round` is the frame's.
     pub fn observe_broadcast(
         &mut self,
         now_ms: Ms,
         unit: UnitId,
         sequence: u16,
         broadcast: &Broadcast,
-        offset_ms: Ms,
         round: u64,
     ) {
         if self.get(unit).is_none() {
@@ -300,31 +318,16 @@ impl Peers {
                 mean_step_count: 1.0 / (1.0 - self.frame_loss.unwrap_or(0.3)),
                 sample_counts: Default::default(),
                 mean_ratios: [None; 2],
-                round_trip: (NEVER, 0),
-
                 delay_ms: 0,
-                excess_transit_ms: 0,
+                airtime_ms: 1.0,
             });
         }
-        if self.min_offsets_ms.len() <= unit.to_index() {
-            self.min_offsets_ms
-                .resize(unit.to_index() + 1, self.initial_offset_ms);
-        }
-        let min_offset_ms = &mut self.min_offsets_ms[unit.to_index()];
-        // The sender was ahead, and one of the two clocks has been corrected.
-        if *min_offset_ms < -MAX_LEAD_MS && offset_ms >= 0 {
-            *min_offset_ms = INITIAL_OFFSET_MS;
-        }
-        *min_offset_ms = offset_ms.min(*min_offset_ms);
-        let delay_ms = offset_ms - *min_offset_ms;
-        let min_transit_ms = self.min_transit_ms.get_or_insert(f64::MAX);
-        *min_transit_ms = min_transit_ms.min(offset_ms.max(0) as f64);
-        let transit_ms = now_ms - broadcast.time_ms;
-        let excess_transit_ms = (self.transits.entry(unit))
-            .or_insert_with(|| Transit::new(now_ms, transit_ms))
-            .observe_frame(now_ms, transit_ms);
+        let transit = (self.transits.entry(unit))
+            .or_insert_with(|| Transit::new(now_ms, sequence, broadcast.uptime_ms));
+        let excess_transit_ms =
+            transit.observe_frame(now_ms, sequence, broadcast.uptime_ms) - self.receive_lag_ms;
+        let spread_ms = self.get_spread_ms();
         let peer = self.get_mut(unit).expect("the peer was added above");
-        peer.excess_transit_ms = excess_transit_ms;
         peer.count_frame(sequence);
         peer.count_reports(broadcast.sensor_reports);
         (peer.heard_ms, peer.is_busy) = (now_ms, broadcast.is_busy);
@@ -334,15 +337,19 @@ impl Peers {
             .as_ref()
             .map_or(peer.range_codes, |digest| digest.range_codes);
         (peer.next_round, peer.duty_mask) = (round + 1, broadcast.duty_mask);
-        (peer.delay_ms, peer.cadence) = (delay_ms, broadcast.cadence);
+        peer.cadence = broadcast.cadence;
+        peer.add_delay(excess_transit_ms, spread_ms);
         self.update_delay(now_ms);
     }
 
-    /// As `observe_broadcast`, for an unsigned frame of a known peer. Its time may be forged.
-    pub fn observe_unsigned(&mut self, now_ms: Ms, unit: UnitId, sequence: u16, is_busy: bool) {
+    /// Takes a frame of a known peer that has only a token. Its time may be forged, so it lowers no transit time.
+    pub fn observe_unsigned(&mut self, now_ms: Ms, unit: UnitId, sequence: u16, uptime_ms: u16) {
+        let delay_ms = now_ms - self.to_own_time_ms(unit, uptime_ms, now_ms) - self.receive_lag_ms;
+        let spread_ms = self.get_spread_ms();
         if let Some(peer) = self.get_mut(unit) {
             peer.count_frame(sequence);
-            (peer.heard_ms, peer.is_busy) = (now_ms, is_busy);
+            peer.heard_ms = now_ms;
+            peer.add_delay(delay_ms, spread_ms);
         }
         self.update_delay(now_ms);
     }
@@ -356,73 +363,103 @@ impl Peers {
         // A replay from afar is late without having waited for the air.
         let has_neighbour = recent.clone().any(|peer| !peer.is_stray());
         let neighbours = recent.filter(|peer| !has_neighbour || !peer.is_stray());
-        let find_delay_ms = |get_delay_ms: fn(&Peer) -> Ms| {
-            let delays = Vec::from_iter(neighbours.clone().map(get_delay_ms));
-            find_percentile(delays, self.delay_percentile).map_or(0, |ms| ms.min(MAX_DELAY_MS))
-        };
-        self.delay_ms = find_delay_ms(|peer| peer.delay_ms);
-        self.variable_delay_ms = find_delay_ms(Peer::get_variable_delay_ms);
-        self.constant_delay_sum_ms += self.delay_ms - self.variable_delay_ms;
-        let latency_ms = self.estimate_latency_ms();
-        if latency_ms > 0 && self.delay_ms > latency_ms + IDLE_DELAY_MS {
-            self.queue_until_ms = now_ms + QUEUE_MEMORY_MS;
-        }
+        let delays_ms = Vec::from_iter(neighbours.map(|peer| self.get_wait_ms(peer)));
+        self.queue_delay_ms =
+            find_percentile(delays_ms, self.delay_percentile).map_or(0, |ms| ms.min(MAX_DELAY_MS));
+        self.delay_ms = self.queue_delay_ms + self.get_latency_ms();
         self.delay_samples = (
-            self.delay_samples.0 + self.delay_ms,
+            self.delay_samples.0 + self.queue_delay_ms,
             self.delay_samples.1 + 1,
         );
     }
 
-    /// Call it when the last broadcast of `unit` has a receipt for a frame of `departed_ms`. It cannot
-    /// have waited longer than that round trip, so the rest of its delay is its clock, which a late
-    /// position source has set back. That takes two frames, because receipts can collide.
-    pub fn observe_round_trip(&mut self, now_ms: Ms, unit: UnitId, departed_ms: Ms) {
-        let Some(peer) = self
-            .get_mut(unit)
-            .filter(|peer| peer.round_trip.0 != departed_ms)
-        else {
-            return;
+    /// Returns how many times its airtime a frame waits. A sender's own queue adds to that, so a
+    /// sender that has one slows down.
+    pub fn estimate_contention(&self, now_ms: Ms) -> f64 {
+        let recent = (self.peers.iter()).filter(|peer| {
+            now_ms - peer.heard_ms < CONTENTION_WINDOW_MS + self.queue_delay_ms && !peer.is_stray()
+        });
+        let counts = recent.map(|peer| {
+            ((self.get_wait_ms(peer).min(2 * MAX_DELAY_MS) - 2) as f64 / peer.airtime_ms) as u32
+        });
+        f64::from(find_percentile(counts.collect(), 50).unwrap_or(0))
+    }
+
+    /// Returns how long the slower of the last frames have waited.
+    pub fn find_long_delay_ms(&self, now_ms: Ms) -> Ms {
+        let recent = (self.peers.iter()).filter(|peer| {
+            now_ms - peer.heard_ms < LONG_DELAY_WINDOW_MS + self.queue_delay_ms && !peer.is_stray()
+        });
+        let delays_ms = recent.map(|peer| self.get_wait_ms(peer));
+        find_percentile(delays_ms.collect(), LONG_DELAY_PERCENTILE).unwrap_or(0)
+    }
+
+    /// Takes the round trip that a poll states. A liar can only lower the latency, unless no other unit polls.
+    pub fn observe_round_trip(&mut self, now_ms: Ms, round_trip_ms: Ms, is_channel_idle: bool) {
+        // The collector has added its margin.
+        let round_trip_ms = round_trip_ms * 4 / 5;
+        let window_ms = if is_channel_idle {
+            IDLE_LATENCY_WINDOW_MS
+        } else {
+            LATENCY_WINDOW_MS
         };
-        let excess_ms = (peer.delay_ms - (now_ms - departed_ms)).max(0);
-        let confirmed_ms = excess_ms.min(peer.round_trip.1);
-        peer.round_trip = (departed_ms, excess_ms - confirmed_ms);
-        peer.delay_ms -= confirmed_ms;
-        self.min_offsets_ms[unit.to_index()] += confirmed_ms;
-        // Other sources are likely as late, and each peer's receipts come only once in many rounds.
-        if confirmed_ms >= LATE_SOURCE_MS && self.initial_offset_ms == INITIAL_OFFSET_MS {
-            self.initial_offset_ms = self.min_offsets_ms[unit.to_index()];
-            // Each peer's next frame lowers an offset that is too high.
-            self.min_offsets_ms.fill(self.initial_offset_ms);
-        }
+        self.is_channel_idle = is_channel_idle;
+        self.long_round_trip
+            .add_sample(now_ms, window_ms, round_trip_ms);
+        self.short_round_trip
+            .add_sample(now_ms, STANDING_WINDOW_MS, round_trip_ms);
     }
 
-    /// Returns how long a frame of `unit` has waited, if this node's time is `offset_ms` past the frame's.
-    pub fn compute_delay_ms(&self, unit: UnitId, offset_ms: Ms) -> Ms {
-        (offset_ms - self.min_offsets_ms.get(unit.to_index()).unwrap_or(&0)).max(0)
+    /// Returns how long a frame takes to a neighbour on an idle channel.
+    pub fn get_latency_ms(&self) -> Ms {
+        self.get_polled_latency_ms() + self.batch_interval_ms / 2
     }
 
-    /// Returns the part of `delay_ms` that is no wait for the air. A queue is empty at times, and a
-    /// latency never is. Its jitter is taken to be as long again.
-    pub fn estimate_latency_ms(&self) -> Ms {
-        let latency_ms = (self.min_transit_ms.map(|ms| ms as Ms))
-            .filter(|ms| IP_LATENCY_MS.contains(ms) && self.heard_ms >= self.queue_until_ms)
-            .unwrap_or(0);
-        let offsets_ms = (self.peers.iter()).map(|peer| self.min_offsets_ms[peer.unit.to_index()]);
-        2 * latency_ms - offsets_ms.min().unwrap_or(0).clamp(0, latency_ms)
+    /// Returns the usual part of an idle channel's transit time that exceeds the least. A radio's jitter is taken to be as long as its latency.
+    fn get_spread_ms(&self) -> Ms {
+        self.get_polled_latency_ms().min(MAX_JITTER_MS) + self.batch_interval_ms / 2
     }
 
-    /// Returns the constant part of the value that `take_mean_delay_ms` returns next.
-    pub fn get_mean_constant_delay_ms(&self) -> Ms {
-        self.constant_delay_sum_ms / Ms::from(self.delay_samples.1.max(1))
+    /// Returns half of the least round trip. Collectors leave the wait for a batch out of that.
+    fn get_polled_latency_ms(&self) -> Ms {
+        (self.long_round_trip.get_minimum().unwrap_or(0) / 2 - self.latency_margin_ms)
+            .clamp(0, MAX_LATENCY_MS)
     }
 
-    /// Returns the mean delay since the last call.
+    /// Returns how long the last frame of `peer` has waited for the air.
+    fn get_wait_ms(&self, peer: &Peer) -> Ms {
+        (peer.delay_ms - self.get_spread_ms()).max(self.get_standing_delay_ms())
+    }
+
+    /// Returns the wait that every frame has. A sender's transit times hide it if its first frames had it too.
+    fn get_standing_delay_ms(&self) -> Ms {
+        let round_trip_ms = self.short_round_trip.get_minimum().unwrap_or(0);
+        let idle_round_trip_ms = match self.is_channel_idle {
+            true => 2 * MAX_LATENCY_MS,
+            false => (self.get_latency_ms() * 5 / 2).min(2 * MAX_LATENCY_MS),
+        };
+        (round_trip_ms - idle_round_trip_ms - STANDING_MARGIN_MS).max(self.own_wait_ms)
+    }
+
+    /// Returns when a frame that `unit` made at its `uptime_ms` would have arrived without any wait. It did at `now_ms`.
+    pub fn to_own_time_ms(&self, unit: UnitId, uptime_ms: u16, now_ms: Ms) -> Ms {
+        (self.transits.get(&unit)).map_or(now_ms, |transit| {
+            now_ms - transit.measure_excess_ms(now_ms, uptime_ms).max(0)
+        })
+    }
+
+    /// The inverse of `to_own_time_ms`.
+    pub fn to_peer_time_ms(&self, unit: UnitId, now_ms: Ms) -> Option<u16> {
+        Some(self.transits.get(&unit)?.to_sender_time_ms(now_ms))
+    }
+
+    /// Returns the mean wait for the air since the last call.
     pub fn take_mean_delay_ms(&mut self) -> f64 {
         let (sum_ms, count) = std::mem::take(&mut self.delay_samples);
-        self.constant_delay_sum_ms = 0;
         if count == 0 {
-            self.delay_ms /= 2;
-            self.variable_delay_ms /= 2;
+            self.short_round_trip = WindowMinimum::default();
+            self.queue_delay_ms /= 2;
+            self.delay_ms = self.queue_delay_ms + self.get_latency_ms();
         }
         sum_ms as f64 / f64::from(count.max(1))
     }
@@ -461,7 +498,6 @@ impl Peers {
     ) {
         self.peers
             .retain(|peer| now_ms - peer.heard_ms < RETENTION_MS);
-        self.min_transit_ms = self.min_transit_ms.map(|ms| ms + TRANSIT_DRIFT_MS);
         // Liars could outnumber the members, but rarely are members.
         if self.peers.iter().any(|peer| is_planned(peer.unit)) {
             let others = self.peers.iter_mut().filter(|peer| !is_planned(peer.unit));
@@ -514,13 +550,14 @@ impl Peers {
             .iter()
             .filter(|peer| now_ms - peer.heard_ms < 2 * DELAY_WINDOW_MS)
         {
-            self.min_offsets_ms[peer.unit.to_index()] += 1 + if has_send_reports {
-                peer.delay_ms / 16
-            } else {
-                0
-            };
             if let Some(transit) = self.transits.get_mut(&peer.unit) {
-                transit.add_drift(1);
+                transit.add_drift(
+                    1 + if has_send_reports {
+                        peer.delay_ms / 16
+                    } else {
+                        0
+                    },
+                );
             }
         }
     }

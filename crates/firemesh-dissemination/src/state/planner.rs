@@ -6,12 +6,13 @@ use firemesh_log::{Run, Survey};
 use firemesh_replica::directory::Directory;
 use firemesh_replica::timing::Timing;
 use firemesh_types::{
-    COORDINATE_STEPS_PER_DEGREE, EARTH_RADIUS_M, Slot, UnitId, UnitKind, find_percentile,
+    COORDINATE_STEPS_PER_DEGREE, EARTH_RADIUS_M, Slot, UnitId, UnitKind, VELOCITY_STEPS_PER_MPS,
+    find_percentile,
 };
 use fixedbitset::FixedBitSet;
 
 use crate::parameters::*;
-use crate::plan::Topology;
+use crate::plan::{Plan, Topology};
 use crate::rounds::RoundTiming;
 
 /// The next round's plan, and three earlier ones.
@@ -20,6 +21,12 @@ const MIN_RANGE_M: f32 = 50.0;
 const RANGE_STEP: f32 = 1.04;
 /// A small plan uses its longest links, and units move after the snapshot.
 const RANGE_MARGIN: f32 = 0.99;
+/// It spans the snapshot's lag, a signing interval and one missed run.
+const MAX_EXTRAPOLATION_MS: u64 = 7000;
+/// A receiver at rest reports less than this.
+const MAX_STATIONARY_MPS: f64 = 1.0;
+/// If fewer of the units are late, the cause is theirs and not the channel's.
+const MIN_DISTURBED_FRACTION: f64 = 0.05;
 
 /// Rounds down, so that a reported range is never too long.
 pub fn encode_range(range_m: f32) -> u8 {
@@ -28,24 +35,43 @@ pub fn encode_range(range_m: f32) -> u8 {
         .clamp(1.0, 255.0) as u8
 }
 
+pub fn decode_range(code: u8) -> f32 {
+    MIN_RANGE_M * RANGE_STEP.powi(i32::from(code))
+}
+
+/// Returns about the longest range that has `code`.
+pub fn decode_max_range(code: u8) -> f32 {
+    (decode_range(code) * RANGE_STEP / RANGE_MARGIN * 0.999).floor()
+}
+
+/// Returns each range of a unit's survey that counts, after the number of drones on such a link.
+///
+/// A drone knows its range to crews from unsigned frames alone, so the crews' reports count.
+pub fn iter_link_codes(range_codes: [u8; 2], is_drone: bool) -> impl Iterator<Item = (usize, u8)> {
+    let codes = (usize::from(is_drone)..).zip(range_codes);
+    (codes.skip(usize::from(is_drone))).filter(|(_, code)| *code > 0)
+}
+
 pub struct Planner {
-    timing: Timing,
+    pub(crate) timing: Timing,
     own_unit: UnitId,
     is_channel_slow: bool,
-    sites: Vec<Site>,
+    sites: Vec<UnitSnapshot>,
+    /// True if the plans lack a drone that has returned since.
+    is_outdated: bool,
     /// The runs that are too new for the snapshot.
-    recent: Vec<(UnitId, Site)>,
+    recent: Vec<(UnitId, UnitSnapshot)>,
     pub topology: Topology,
     /// The ranges, where the node has the surveys of most units. Otherwise 0.
     pub surveyed_codes: [u8; 3],
     /// The same of the neighbours, which stand in until then.
     pub peer_codes: [Option<u8>; 3],
-    /// Each round with its members, oldest first.
-    plans: VecDeque<(u64, FixedBitSet)>,
+    /// Each round with its plan, oldest first. The node adds to those what it observes.
+    plans: VecDeque<(u64, Plan)>,
+    /// The members of the newest plan without those additions, which other nodes do not share.
+    computed_members: FixedBitSet,
     /// The units that should hear this node. Zero if it does not know.
     pub neighbour_count: usize,
-    /// The share of the candidates that are west of this node.
-    east_quantile: Option<f64>,
     /// The first and the last slot of a period in which the candidates stay as they were.
     disturbance: Option<[Slot; 2]>,
     /// Until then the node acts as a member of every round, whatever the plan says.
@@ -59,10 +85,14 @@ pub struct Planner {
 }
 
 #[derive(Clone, Default)]
-struct Site {
+struct UnitSnapshot {
     slot: Slot,
     /// Longitude and latitude.
     position: Option<[i32; 2]>,
+    /// North and east, in the fix's steps. Zero without a current fix.
+    velocity: [i16; 2],
+    /// True for a repeater, and for any unit whose current fix is at rest.
+    is_stationary: bool,
     survey: Option<Survey>,
 }
 
@@ -73,13 +103,14 @@ impl Planner {
             timing,
             own_unit,
             sites: Vec::new(),
+            is_outdated: false,
             recent: Vec::new(),
             topology: Topology::default(),
             surveyed_codes: [0; 3],
             peer_codes: [None; 3],
             plans: VecDeque::new(),
+            computed_members: FixedBitSet::new(),
             neighbour_count: 0,
-            east_quantile: None,
             disturbance: None,
             forced_round: 0,
             spare_round: 0,
@@ -91,40 +122,70 @@ impl Planner {
     /// Takes a verified run that is its unit's newest.
     pub fn observe_run(&mut self, run: &Run) {
         let head = run.head().update();
-        let site = Site {
+        // Far nodes lack a local run, and would compute another plan.
+        if !self.timing.is_global_slot(head.slot) {
+            return;
+        }
+        let velocity =
+            (head.report.fix.filter(|_| head.report.has_fix)).and_then(|fix| fix.ground_velocity);
+        let is_at_rest = |[north, east]: [i16; 2]| {
+            f64::from(north).hypot(east.into()) <= MAX_STATIONARY_MPS * VELOCITY_STEPS_PER_MPS
+        };
+        let site = UnitSnapshot {
+            is_stationary: run.certificate.kind == UnitKind::Repeater
+                || velocity.is_some_and(is_at_rest),
             slot: head.slot,
             position: head.report.fix.map(|fix| [fix.longitude, fix.latitude]),
+            velocity: velocity.unwrap_or_default(),
             survey: (run.preamble.as_ref()).and_then(|preamble| preamble.survey.clone()),
         };
-        self.recent.push((run.certificate.key.unit, site));
+        let unit = run.certificate.key.unit;
+        self.is_outdated |=
+            run.certificate.kind.is_long_range() && self.is_awaited(unit, head.slot);
+        self.recent.push((unit, site));
+    }
+
+    /// Returns whether a drone's run of `slot` enters the plans at once, because crews fill a slow channel in its absence.
+    fn is_awaited(&self, drone: UnitId, slot: Slot) -> bool {
+        let stale_count = (self.timing).count_slots(SNAPSHOT_LAG_MS + CANDIDATE_AGE_MS + ROUND_MS);
+        self.is_channel_slow
+            && (self.sites.get(drone.to_index())).is_some_and(|site| site.slot + stale_count < slot)
     }
 
     pub fn is_member(&self, unit: UnitId, round: u64) -> bool {
         let mut plans = self.plans.iter();
-        plans.any(|(other, plan)| *other == round && plan.contains(unit.to_index()))
+        plans.any(|(other, plan)| *other == round && plan.members.contains(unit.to_index()))
             || unit == self.own_unit && round <= self.forced_round.max(self.spare_round)
     }
 
     pub fn iter_members(&self, round: u64) -> impl Iterator<Item = UnitId> {
-        let plans = self.plans.iter().filter(move |(other, _)| *other == round);
-        plans
-            .flat_map(|(_, plan)| plan.ones())
-            .map(|index| UnitId(index as u16))
+        iter_units(self.get_plan(round).map(|plan| &plan.members))
     }
 
-    /// Returns whether `unit` is a member of `round` or of an adjacent one.
+    /// Returns the drones that stand in for members which the adjacent rounds do not replace.
+    pub fn iter_standbys(&self, round: u64) -> impl Iterator<Item = UnitId> {
+        iter_units(self.get_plan(round).map(|plan| &plan.standbys))
+    }
+
+    fn get_plan(&self, round: u64) -> Option<&Plan> {
+        (self.plans.iter()).find_map(|(other, plan)| (*other == round).then_some(plan))
+    }
+
+    /// Returns whether `unit` is a member or a standby of `round` or of an adjacent one.
     pub fn is_planned(&self, unit: UnitId, round: u64) -> bool {
         let mut plans = self.plans.iter();
-        plans.any(|(other, plan)| other.abs_diff(round) <= 1 && plan.contains(unit.to_index()))
+        let has_unit =
+            |plan: &Plan| plan.members[unit.to_index()] || plan.standbys[unit.to_index()];
+        plans.any(|(other, plan)| other.abs_diff(round) <= 1 && has_unit(plan))
             || unit == self.own_unit
                 && round <= self.forced_round.max(self.spare_round).saturating_add(1)
     }
 
     /// Returns whether the plans of `slot` use a recent position of `unit`.
     pub fn is_fresh(&self, unit: UnitId, slot: Slot) -> bool {
-        let max_age = self
-            .timing
-            .count_slots(SNAPSHOT_LAG_MS + 2 * MAX_SIGNATURE_INTERVAL_MS);
+        let max_age = self.timing.count_slots(
+            SNAPSHOT_LAG_MS + 2 * MAX_SIGNATURE_INTERVAL_MS + self.timing.get_far_delay_ms(),
+        );
         self.sites
             .get(unit.to_index())
             .is_some_and(|site| site.slot + max_age >= slot)
@@ -142,7 +203,10 @@ impl Planner {
 
     /// Returns the mean size of the last plans, or 0 while there are none.
     pub fn get_plan_size(&self) -> f64 {
-        let sizes = self.plans.iter().map(|(_, plan)| plan.count_ones(..));
+        let sizes = self
+            .plans
+            .iter()
+            .map(|(_, plan)| plan.members.count_ones(..));
         let sizes = Vec::from_iter(
             sizes
                 .filter(|size| *size > 0)
@@ -152,35 +216,27 @@ impl Planner {
         sizes.iter().sum::<usize>() as f64 / sizes.len().max(1) as f64
     }
 
-    /// Returns in which slots, modulo `cadence`, this node signs. The phase follows the east
-    /// coordinate's rank, so that neighbours sign together and the slots are equally full.
-    pub fn get_phase(&self, cadence: u64) -> u64 {
-        let own_index = self.own_unit.to_index() as u64;
-        self.east_quantile.map_or(own_index % cadence, |quantile| {
-            (quantile * cadence as f64) as u64
-        })
-    }
-
     /// Sets this node's membership in this round and the next, where its picture is too incomplete for a plan.
     pub fn set_own_membership(&mut self, is_member: impl Fn(u64) -> bool) {
         for (round, plan) in self.plans.iter_mut().rev().take(2) {
-            plan.grow(self.own_unit.to_index() + 1);
-            plan.set(self.own_unit.to_index(), is_member(*round));
+            plan.members.grow(self.own_unit.to_index() + 1);
+            plan.members
+                .set(self.own_unit.to_index(), is_member(*round));
         }
     }
 
-    /// Adds to the plan of `round` what its members and the `claimants` lack without the `absent` units.
+    /// Adds to the plan of `round` what its members and the `announced` forwarders lack without the `absent` units.
     pub fn replace_members(
         &mut self,
         round: u64,
         absent: &[UnitId],
-        claimants: impl Iterator<Item = UnitId>,
+        announced: impl Iterator<Item = UnitId>,
     ) {
         let mut topology = self.topology.clone();
         let mut members = FixedBitSet::with_capacity(topology.known.len());
         members.extend(
             self.iter_members(round)
-                .chain(claimants)
+                .chain(announced)
                 .map(UnitId::to_index),
         );
         for unit in absent {
@@ -189,7 +245,7 @@ impl Planner {
         members.intersect_with(&topology.candidates);
         let completed = topology.complete_plan(round, &members);
         for (_, plan) in self.plans.iter_mut().filter(|(other, _)| *other == round) {
-            plan.union_with(&completed);
+            plan.members.union_with(&completed);
         }
     }
 
@@ -199,7 +255,7 @@ impl Planner {
         self.sites
             .iter_mut()
             .filter(|site| site.slot > slot)
-            .for_each(|site| *site = Site::default());
+            .for_each(|site| *site = UnitSnapshot::default());
     }
 
     /// Computes the next round's plan, once in each round. Returns whether it did.
@@ -223,6 +279,9 @@ impl Planner {
         }
         self.disturbance.take_if(|[_, end_slot]| slot > *end_slot);
         let round = self.timing.to_round(slot);
+        if std::mem::take(&mut self.is_outdated) {
+            self.plans.retain(|(other, _)| *other < round);
+        }
         if self
             .plans
             .back()
@@ -243,48 +302,42 @@ impl Planner {
         if self
             .plans
             .back()
-            .is_none_or(|(last, plan)| *last != round || plan.is_clear())
+            .is_none_or(|(last, plan)| *last != round || plan.members.is_clear())
         {
             self.plans.retain(|(other, _)| *other != round);
-            self.plans
-                .push_back((round, self.topology.compute_plan(round)));
+            self.computed_members = self.topology.compute_plan(round.saturating_sub(1));
+            self.add_plan(round);
         }
-        self.plans
-            .push_back((round + 1, self.topology.compute_plan(round + 1)));
+        self.add_plan(round + 1);
         self.neighbour_count = (self.topology.find_neighbours(self.own_unit.to_index()))
             .intersection_count(&self.topology.candidates);
-        // Silent units count, so that neither a partition nor its end changes the phases.
-        let (
-            Topology {
-                positions, known, ..
-            },
-            own_index,
-        ) = (&self.topology, self.own_unit.to_index());
-        let own_position = self.sites.get(own_index).and_then(|site| site.position);
-        self.east_quantile = own_position.map(|_| {
-            let to_west =
-                (known.ones()).filter(|unit| positions[*unit][0] < positions[own_index][0]);
-            to_west.count() as f64 / (known.count_ones(..) + 1) as f64
-        });
         true
+    }
+
+    fn add_plan(&mut self, round: u64) {
+        let plan = (self.topology).compute_next_plan(round, &self.computed_members);
+        self.computed_members.clone_from(&plan.members);
+        self.plans.push_back((round, plan));
     }
 
     fn update_sites(&mut self, last_slot: Slot, directory: &Directory) {
         self.sites
-            .resize(directory.get_unit_count(), Site::default());
+            .resize(directory.get_unit_count(), UnitSnapshot::default());
         // Crews would otherwise forward in place of a drone that has already returned.
         let stale_slot = last_slot.saturating_sub(self.timing.count_slots(CANDIDATE_AGE_MS));
-        let is_due = |(unit, site): &mut (UnitId, Site)| {
+        let is_due = |(unit, site): &mut (UnitId, UnitSnapshot)| {
             site.slot <= last_slot
                 || self.is_channel_slow
                     && self.sites[unit.to_index()].slot < stale_slot
-                    && directory.get_trusted_kind(*unit) == Some(UnitKind::Drone)
+                    && directory.is_long_range(*unit)
         };
         for (unit, new) in Vec::from_iter(self.recent.extract_if(.., is_due)) {
             let site = &mut self.sites[unit.to_index()];
-            *site = Site {
+            *site = UnitSnapshot {
                 slot: new.slot,
                 position: new.position.or(site.position),
+                velocity: new.velocity,
+                is_stationary: new.is_stationary,
                 survey: new.survey.or(site.survey.take()),
             };
         }
@@ -301,22 +354,9 @@ impl Planner {
                 index,
                 kind.is_some() && site.position.is_some() && site.slot >= oldest_slot,
             );
-            drones.set(index, kind == Some(UnitKind::Drone));
+            drones.set(index, kind.is_some_and(UnitKind::is_long_range));
         }
-        let mut candidates = FixedBitSet::with_capacity(unit_count);
-        let frozen_slot = self.disturbance.map_or(Slot::MAX, |[start_slot, _]| {
-            (start_slot.saturating_sub(
-                self.timing
-                    .count_slots(SNAPSHOT_LAG_MS + CANDIDATE_AGE_MS + ROUND_MS),
-            ))
-            .max(slot.saturating_sub(self.timing.count_slots(MAX_DISTURBANCE_MS)))
-        });
-        let min_slot = self.find_min_candidate_slot(&known).min(frozen_slot);
-        candidates.extend(
-            known
-                .ones()
-                .filter(|unit| self.sites[*unit].slot >= min_slot),
-        );
+        let candidates = self.select_candidates(&known, slot);
         let mut blocked = vec![Vec::new(); unit_count];
         let mut range_codes: [Vec<u8>; 3] = Default::default();
         for unit in known.ones() {
@@ -331,15 +371,8 @@ impl Planner {
                 blocked[unit].push(*other);
                 blocked[other.to_index()].push(UnitId(unit as u16));
             }
-            // A drone knows its range to crews from unsigned frames alone, so the crews' reports count.
-            let is_drone = drones.contains(unit);
-            for (kind, code) in survey
-                .range_codes
-                .into_iter()
-                .enumerate()
-                .skip(usize::from(is_drone))
-            {
-                range_codes[kind + usize::from(is_drone)].extend((code > 0).then_some(code));
+            for (kind, code) in iter_link_codes(survey.range_codes, drones.contains(unit)) {
+                range_codes[kind].push(code);
             }
         }
         // Until the first report of a kind of link, the node's own measurement stands in.
@@ -371,20 +404,49 @@ impl Planner {
                 .filter(|measured_code| Some(*measured_code) > code.max(Some(0)));
             self.surveyed_codes[kind] = measured_code.unwrap_or(self.surveyed_codes[kind]);
             let code = measured_code.or(code);
-            range_m = code.map_or(range_m, |code| {
-                MIN_RANGE_M * RANGE_STEP.powi(i32::from(code))
-            });
+            range_m = code.map_or(range_m, decode_range);
             range_m
         });
         self.topology = Topology {
-            positions: self.project_positions(&known),
+            positions: self.project_positions(&known, slot + self.timing.count_slots(ROUND_MS)),
             known,
             candidates,
+            aircraft: (drones.ones())
+                .filter(|unit| !self.sites[*unit].is_stationary)
+                .collect(),
             drones,
             ranges_m,
             blocked,
         };
         self.topology.remove_unheard_drones();
+    }
+
+    /// Returns the units that are live. During a disturbance that makes many of them late, those that were.
+    ///
+    /// A dead forwarder causes requests, and so a disturbance, which must not keep it a candidate.
+    fn select_candidates(&self, known: &FixedBitSet, slot: Slot) -> FixedBitSet {
+        let select_units = |min_slot| {
+            let mut units = FixedBitSet::with_capacity(known.len());
+            units.extend((known.ones()).filter(|unit| self.sites[*unit].slot >= min_slot));
+            units
+        };
+        let min_slot = self.find_min_candidate_slot(known);
+        let live = select_units(min_slot);
+        let Some([start_slot, _]) = self.disturbance else {
+            return live;
+        };
+        let lag_count = (self.timing).count_slots(
+            SNAPSHOT_LAG_MS + CANDIDATE_AGE_MS + ROUND_MS + self.timing.get_far_delay_ms(),
+        );
+        let frozen_slot = (start_slot.saturating_sub(lag_count))
+            .max(slot.saturating_sub(self.timing.count_slots(MAX_DISTURBANCE_MS)));
+        let frozen = select_units(min_slot.min(frozen_slot));
+        let late_fraction = frozen.difference_count(&live) as f64 / frozen.count_ones(..) as f64;
+        if late_fraction < MIN_DISTURBED_FRACTION {
+            live
+        } else {
+            frozen
+        }
     }
 
     /// Liveness is relative to the picture, so that an outage does not change the candidates.
@@ -396,11 +458,17 @@ impl Planner {
         let newest_slot = slots.iter().copied().max().unwrap_or(0);
         (find_percentile(slots, 90).unwrap_or(0))
             .max(newest_slot.saturating_sub(self.timing.count_slots(OUTAGE_TOLERANCE_MS)))
-            .saturating_sub(self.timing.count_slots(CANDIDATE_AGE_MS))
+            .saturating_sub(
+                self.timing
+                    .count_slots(CANDIDATE_AGE_MS + self.timing.get_far_delay_ms()),
+            )
     }
 
     /// Projects onto the plane at the median position, which no minority can move far.
-    fn project_positions(&self, known: &FixedBitSet) -> Vec<[f32; 2]> {
+    ///
+    /// Each unit is moved along its velocity to `slot`. A node that has missed a run then has nearly
+    /// the same position as the others, and so the same links and the same plan.
+    fn project_positions(&self, known: &FixedBitSet, slot: Slot) -> Vec<[f32; 2]> {
         const CENTRE_STEPS: i32 = 10_000;
         let centre = [0, 1].map(|axis| {
             let values = known
@@ -414,19 +482,52 @@ impl Planner {
             * (f64::from(centre[1]) / COORDINATE_STEPS_PER_DEGREE)
                 .to_radians()
                 .cos();
-        let project = |[longitude, latitude]: [i32; 2]| {
+        let project = |site: &UnitSnapshot| {
+            let [longitude, latitude] = site.position?;
+            let age_ms = slot
+                .saturating_sub(site.slot)
+                .saturating_mul(self.timing.slot_ms as u64);
+            let duration_s = age_ms.min(MAX_EXTRAPOLATION_MS) as f64 / 1000.0;
+            let [north_m, east_m] = site
+                .velocity
+                .map(|steps| f64::from(steps) / VELOCITY_STEPS_PER_MPS * duration_s);
             let east =
                 (longitude - centre[0] + full_turn / 2).rem_euclid(full_turn) - full_turn / 2;
-            [
-                f64::from(east) * east_step_m,
-                f64::from(latitude - centre[1]) * step_m,
-            ]
-            .map(|metres| metres as f32)
+            Some([
+                (f64::from(east) * east_step_m + east_m) as f32,
+                (f64::from(latitude - centre[1]) * step_m + north_m) as f32,
+            ])
         };
         (self
             .sites
             .iter()
-            .map(|site| site.position.map_or([0.0; 2], project)))
+            .map(|site| project(site).unwrap_or_default()))
         .collect()
+    }
+}
+
+fn iter_units(units: Option<&FixedBitSet>) -> impl Iterator<Item = UnitId> {
+    (units.into_iter().flat_map(FixedBitSet::ones)).map(|index| UnitId(index as u16))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the candidates among 100 units, 10 s into a disturbance in which some have been silent.
+    fn count_candidates(silent_count: usize) -> usize {
+        let mut planner = Planner::new(Timing::from_slot_ms(500), UnitId(99), false);
+        let create_snapshot = |unit| UnitSnapshot {
+            slot: if unit < silent_count { 1000 } else { 1017 },
+            ..UnitSnapshot::default()
+        };
+        planner.sites = (0..100).map(create_snapshot).collect();
+        planner.disturbance = Some([1001, 1030]);
+        (planner.select_candidates(&(0..100).collect(), 1020)).count_ones(..)
+    }
+
+    #[test]
+    fn a_disturbance_keeps_silent_candidates_only_if_they_are_many() {
+        assert_eq!([1, 30].map(count_candidates), [99, 100]);
     }
 }

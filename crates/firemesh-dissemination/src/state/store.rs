@@ -1,13 +1,10 @@
 //! The items of the last seconds: what the node lists, sends, and subtracts from parity.
 
-pub mod assemblies;
-
 use std::sync::Arc;
 
 use firemesh_replica::item::ItemId;
 use firemesh_types::{Ms, Slot, UnitId};
 
-use self::assemblies::Assemblies;
 use crate::parameters::LIVE_MS;
 
 const MAX_ITEM_COUNT: usize = 1024;
@@ -24,6 +21,7 @@ pub struct StoredItem {
     pub live: Option<LiveItem>,
 }
 
+#[derive(Default)]
 pub struct LiveItem {
     pub slot: Slot,
     pub expiry_ms: Ms,
@@ -36,7 +34,6 @@ pub struct LiveItem {
 
 #[derive(Default)]
 pub struct Store {
-    pub assemblies: Assemblies,
     /// Apart from `items`, because every digest and request searches it.
     ids: Vec<ItemId>,
     /// Oldest first.
@@ -107,23 +104,23 @@ impl Store {
     pub fn retire_items(
         &mut self,
         now_ms: Ms,
-
-        is_head: impl Fn(UnitId, ItemId) -> bool,
+        far_delay_ms: Ms,
+        is_head: impl Fn(UnitId, ItemId, Slot) -> bool,
     ) -> Vec<ItemId> {
         let mut retired = Vec::new();
         for StoredItem { id, live, .. } in &mut self.items {
-            let is_superseded = |units: &[UnitId]| {
-                !units.is_empty() && !units.iter().any(|unit| is_head(*unit, *id))
+            let is_superseded = |LiveItem { units, slot, .. }: &LiveItem| {
+                !units.is_empty() && !units.iter().any(|unit| is_head(*unit, *id, *slot))
             };
             if live
-                .take_if(|live| now_ms >= live.expiry_ms || is_superseded(&live.units))
+                .take_if(|live| now_ms >= live.expiry_ms || is_superseded(live))
                 .is_some()
             {
                 retired.push(*id);
             }
         }
-        let old_count =
-            (self.items).partition_point(|item| now_ms - item.received_ms > RETENTION_MS);
+        let old_count = (self.items)
+            .partition_point(|item| now_ms - item.received_ms > RETENTION_MS + far_delay_ms);
         self.ids.drain(..old_count);
         retired.extend(
             self.items

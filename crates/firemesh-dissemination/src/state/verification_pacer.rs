@@ -9,14 +9,40 @@ use crate::parameters::*;
 pub struct VerificationPacer {
     /// When an idle processor would finish the last job. A large job is efficient, and needs no pause.
     pub expected_end_ms: Ms,
+    /// The running mean of the time by which jobs end later than that.
+    mean_lag_ms: Ms,
     /// The end of the pause after the last job.
     pub ready_ms: Ms,
 }
 
 impl VerificationPacer {
     pub fn finish_job(&mut self, now_ms: Ms) {
-        let pause_ms =
-            VERIFY_PAUSE_FACTOR * (now_ms - self.expected_end_ms - VERIFY_MARGIN_MS).max(0);
+        let lag_ms =
+            (now_ms - self.expected_end_ms - VERIFY_MARGIN_MS).clamp(0, MAX_VERIFY_PAUSE_MS);
+        self.mean_lag_ms = (3 * self.mean_lag_ms + lag_ms) / 4;
+        let pause_ms = VERIFY_PAUSE_FACTOR * lag_ms.max(self.mean_lag_ms);
         self.ready_ms = now_ms + pause_ms.min(MAX_VERIFY_PAUSE_MS);
+    }
+
+    /// Returns when the next job may start. The pause ends early for the first of `deadlines_ms` that the job can still meet.
+    pub fn get_ready_ms(&self, now_ms: Ms, deadlines_ms: impl Iterator<Item = Ms>) -> Ms {
+        let feasible = deadlines_ms.filter(|deadline_ms| *deadline_ms > now_ms + self.mean_lag_ms);
+        (feasible.map(|deadline_ms| deadline_ms - VERIFY_RESERVE_MS - 3 * self.mean_lag_ms))
+            .fold(self.ready_ms, Ms::min)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_ends_early_only_for_a_deadline_that_can_be_met() {
+        let mut pacer = VerificationPacer::default();
+        pacer.finish_job(100);
+        let get_ready_ms = |deadline_ms| pacer.get_ready_ms(100, [deadline_ms].into_iter());
+        assert_eq!(get_ready_ms(2000), 100 + MAX_VERIFY_PAUSE_MS);
+        assert!(get_ready_ms(400) <= 400 - VERIFY_RESERVE_MS);
+        assert_eq!(get_ready_ms(105), 100 + MAX_VERIFY_PAUSE_MS);
     }
 }

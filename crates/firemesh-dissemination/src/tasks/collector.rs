@@ -1,8 +1,9 @@
 //! Collects the uplinks that are tagged for this node, polls for the missing ones, and bundles them.
 //!
-//! It bundles on a clock, so that neither loss nor delay multiplies the bundles.
+//! The first bundle of a slot is early and has most runs, so that it has time for cheap repairs. The
+//! later ones are small, so that they can afford copies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use firemesh_link::budget::Budget;
@@ -10,13 +11,15 @@ use firemesh_link::drops::DropReason;
 use firemesh_log::{Bundle, MAX_BUNDLE_MEMBERS, Roster, Verdict, VerifiedBundle, encode_bundle};
 use firemesh_replica::item::encode_bundle_item;
 use firemesh_replica::ledger::Comparison;
-use firemesh_types::{KeyId, Slot, UnitId};
+use firemesh_types::{KeyId, Slot, UnitId, find_percentile};
 
 use crate::context::{Context, Received, Verifier};
 use crate::parameters::*;
 use crate::plan::compute_rendezvous_hash;
 use crate::rounds::RoundTiming;
-use crate::tasks::transmitter::Transmitter;
+use crate::state::sectors::is_safely_linked;
+use crate::tasks::adopter::Adopter;
+use crate::wire::broadcast::MAX_POLL_COUNT;
 use crate::wire::item::{NOTICE_OVERHEAD_BYTES, compute_item_id};
 use crate::wire::poll::Poll;
 use crate::wire::uplink::Uplink;
@@ -26,14 +29,18 @@ pub type AcceptBundle<'a> = dyn FnMut(&mut Context, &VerifiedBundle, &Received) 
 
 /// Two runs of one origin and slot are a proof, and more add nothing.
 const MAX_VERSION_COUNT: usize = 2;
-const MAX_EARLY_FRAME_COUNT: usize = 1024;
+const ROUND_TRIP_SAMPLE_COUNT: usize = 16;
+const ROUND_TRIP_PERCENTILE: usize = 85;
 
 pub struct Collector {
     slots: BTreeMap<Slot, SlotState>,
-    /// The uplinks that are ahead of a late source, by slot and origin, until their slots are next.
-    early_frames: BTreeMap<(Slot, UnitId), Vec<u8>>,
     is_verifying: bool,
     poll_budget: Budget,
+    adopter: Adopter,
+    /// The last uplinks' round trips, newest first, each with the time of its arrival.
+    round_trips_ms: VecDeque<(Ms, Ms)>,
+    /// The last slot for which the expected origins are known.
+    slot: Slot,
     roster: Arc<Roster>,
 }
 
@@ -41,16 +48,18 @@ pub struct Collector {
 struct SlotState {
     /// Every uplink taken, by origin, with the id of its bundle.
     seen: Vec<(UnitId, [u8; 16])>,
+    /// The origins that should choose this node, and have not been heard.
+    expected: Vec<UnitId>,
     waiting: Vec<Bundle>,
-    /// The uplinks for which this node is the backup.
-    backups: Vec<Bundle>,
-    /// When the runs of `waiting` that replace lost ones are bundled, ahead of the others.
-    /// `Ms::MAX` once they have been.
-    retry_due_ms: Option<Ms>,
+    /// The uplinks for which this node is the backup, each with the repair clock's time at which it bundles it.
+    backups: Vec<(Bundle, Ms)>,
     /// When `waiting` is bundled.
     due_ms: Option<Ms>,
-    bundled_ms: Option<Ms>,
+    /// When the last bundle was made, by the monotonic clock and by the repair clock.
+    bundled_ms: Option<[Ms; 2]>,
     poll_ms: Ms,
+    /// Since the last uplink.
+    quiet_poll_count: u8,
     remaining_poll_count: u8,
 }
 
@@ -58,9 +67,11 @@ impl Collector {
     pub fn new(roster: Arc<Roster>) -> Self {
         Self {
             slots: BTreeMap::new(),
-            early_frames: BTreeMap::new(),
             is_verifying: false,
             poll_budget: Budget::default(),
+            round_trips_ms: VecDeque::new(),
+            slot: 0,
+            adopter: Adopter::default(),
             roster,
         }
     }
@@ -77,7 +88,7 @@ impl Collector {
     /// Call it when time has stepped back.
     pub fn remove_runs(&mut self) {
         self.slots.clear();
-        self.early_frames.clear();
+        self.adopter = Adopter::default();
     }
 
     /// Returns whether the uplink is new.
@@ -87,19 +98,8 @@ impl Collector {
         origin: UnitId,
         frame: &[u8],
     ) -> Result<bool, DropReason> {
-        if let Some(Uplink { slot, .. }) = Uplink::decode(frame, context.get_max_peer_slot() - 1)
-            .filter(|uplink| uplink.slot > context.time.slot + 1)
-            .filter(|uplink| {
-                (context.get_receive_key(origin)).is_some_and(|key| uplink.find_tag(&key).is_some())
-            })
-        {
-            return Ok(self.early_frames.len() < MAX_EARLY_FRAME_COUNT
-                && self
-                    .early_frames
-                    .insert((slot, origin), frame.to_vec())
-                    .is_none());
-        }
-        let uplink = Uplink::decode(frame, context.time.slot).ok_or(DropReason::Malformed)?;
+        let uplink =
+            Uplink::decode(frame, context.get_max_peer_slot() - 1).ok_or(DropReason::Malformed)?;
         if context.get_slot_age_ms(uplink.slot) > LIVE_MS {
             context.replica.clock.observe_stale_frame(context.time.now);
             return Err(DropReason::Stale);
@@ -114,7 +114,16 @@ impl Collector {
         let key = context
             .get_receive_key(origin)
             .ok_or(DropReason::UnknownSender)?;
-        let tag_index = uplink.find_tag(&key).ok_or(DropReason::NotAddressed)?;
+        let tag_index = uplink.find_tag(&key);
+        // A forged uplink takes only the polls from its origin, which has its timeouts.
+        if let Some(state) = self.slots.get_mut(&uplink.slot) {
+            state.expected.retain(|unit| *unit != origin);
+        }
+        let Some(tag_index) = tag_index else {
+            let backup_ms = get_backup_ms(context, uplink.slot);
+            let adoption = (self.adopter).observe_uplink(context, origin, &uplink, backup_ms);
+            return adoption.map(|()| false).ok_or(DropReason::NotAddressed);
+        };
         let state = self.slots.entry(uplink.slot).or_default();
         let certificate = context
             .replica
@@ -146,14 +155,12 @@ impl Collector {
         let is_planned = context.planner.is_planned(context.get_own_unit(), round);
         if tag_index > 0 {
             return is_planned
-                .then(|| state.add_backup(bundle))
+                .then(|| state.add_backup(context, bundle))
                 .ok_or(DropReason::NotAddressed);
         }
         if versions.clone().any(|(_, id)| *id == bundle.id()) {
             // The origin has missed the acknowledgement.
-            let is_current =
-                context.get_slot_age_ms(uplink.slot) < context.load.get_uplink_end_ms();
-            state.remaining_poll_count = state.remaining_poll_count.max(is_current.into());
+            state.remaining_poll_count = state.remaining_poll_count.max(1);
             return Ok(false);
         }
         let max_backoff_ms = match is_planned {
@@ -166,59 +173,35 @@ impl Collector {
             false => IMPLAUSIBLE_BACKOFF_MS,
         };
         state.add_uplink(context, bundle, max_backoff_ms);
+        if let Some(round_trip_ms) = uplink.measure_round_trip_ms(context.now_ms) {
+            self.round_trips_ms.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
+            self.round_trips_ms
+                .push_front((round_trip_ms, context.now_ms));
+            (self.round_trips_ms).retain(|(_, arrived_ms)| context.now_ms - arrived_ms < ROUND_MS);
+        }
         Ok(true)
     }
 
-    pub fn poll(&mut self, context: &mut Context, transmitter: &mut Transmitter) {
-        let next_slot = context.time.slot + 1;
-        let due = (self.early_frames).extract_if(..(next_slot + 1, UnitId(0)), |_, _| true);
-        for ((_, origin), frame) in Vec::from_iter(due) {
-            // The frame has been counted.
-            let _ = self.handle_uplink(context, origin, &frame);
-        }
+    pub fn poll(&mut self, context: &mut Context) {
         while (self.slots.first_key_value())
             .is_some_and(|(slot, _)| context.get_slot_age_ms(*slot) > 2 * LIVE_MS)
         {
             self.slots.pop_first();
         }
+        if std::mem::replace(&mut self.slot, context.time.slot) != self.slot
+            && context.planner.is_on_duty(self.slot)
+        {
+            let state = self.slots.entry(self.slot).or_default();
+            state.expect_origins(context);
+        }
         let mut due_bundles = Vec::new();
-        for (&slot, state) in &mut self.slots {
-            // Until the first bundle, an origin that started late may still be missing.
-            let is_open = state.bundled_ms.is_none()
-                && state.seen.len() >= POPULAR_RECRUIT_COUNT
-                && context.load.is_scarce();
-            if (state.remaining_poll_count > 0 || is_open)
-                && context.is_due(state.poll_ms)
-                && context.link.radio.get_queue_length() < 2
-            {
-                state.remaining_poll_count = state.remaining_poll_count.saturating_sub(1);
-                state.poll_ms = context.now_ms
-                    + POLL_INTERVAL_MS
-                    + (POLL_FRAME_COUNT * context.load.get_frame_ms() as f64) as Ms
-                    + (POLL_DELAY_FACTOR * context.peers.delay_ms as f64) as Ms;
-                context.is_due(state.poll_ms);
-                let poll = state.make_poll(slot);
-                let round = context.timing.to_round(slot);
-                // A recruit pays for its polls, unless several origins have chosen it.
-                if context.planner.is_planned(context.get_own_unit(), round)
-                    || poll.received.len() >= POPULAR_RECRUIT_COUNT
-                    || context.try_spend_share(
-                        &mut self.poll_budget,
-                        RECRUIT_POLL_SHARE,
-                        RECRUIT_POLL_SHARE.frame_bytes,
-                    )
-                {
-                    transmitter.send_poll(context, &poll);
-                }
-            }
-            if !self.is_verifying && !state.backups.is_empty() {
-                due_bundles.extend(state.take_lost_backups(context, slot));
-            }
+        for state in self.slots.values_mut() {
             if !self.is_verifying {
-                due_bundles.extend(state.take_retries(context));
+                due_bundles.extend(state.take_lost_backups(context));
             }
-            if !self.is_verifying && state.due_ms.is_some_and(|due_ms| context.is_due(due_ms)) {
-                (state.due_ms, state.bundled_ms) = (None, Some(context.now_ms));
+            if !self.is_verifying && state.is_bundle_due(context) {
+                (state.due_ms, state.bundled_ms) =
+                    (None, Some([context.now_ms, context.get_repair_ms()]));
                 due_bundles.extend(
                     state
                         .waiting
@@ -227,10 +210,81 @@ impl Collector {
                 );
             }
         }
+        if !self.is_verifying {
+            due_bundles.extend(self.adopter.take_due_runs(context, is_needed));
+        }
         if !due_bundles.is_empty() {
             self.is_verifying = true;
             context.start_verification(Verifier::Collector, due_bundles);
         }
+    }
+
+    pub fn is_poll_due(&mut self, context: &mut Context) -> bool {
+        let mut is_due = false;
+        for (&slot, state) in &mut self.slots {
+            is_due |= state.is_polling(context, slot) && context.is_due(state.poll_ms);
+        }
+        is_due
+    }
+
+    /// Returns the polls for a frame that is about to be sent, in up to `room` bytes. One that is not yet due joins it too.
+    pub fn take_polls(&mut self, context: &mut Context, mut room: usize) -> Vec<Poll> {
+        let samples = Vec::from_iter(
+            (self.round_trips_ms.iter())
+                .filter(|(_, arrived_ms)| context.now_ms - arrived_ms < 2 * ROUND_MS)
+                .map(|(ms, _)| *ms),
+        );
+        // The uplinks that still wait for the air have waited longer than those that have arrived.
+        let round_trip_ms = find_percentile(samples, ROUND_TRIP_PERCENTILE).map(|ms| {
+            // The slow samples have waited for most of a batch interval. The last batch has left no uplink behind.
+            let batches = &context.link.radio.batches;
+            let ms = (ms - batches.get_interval_ms() * 7 / 10).max(ms / 4);
+            ms + ms / 4 + 2 + batches.get_hold_ms(context.now_ms)
+        });
+        let mut polls = Vec::new();
+        for (&slot, state) in self.slots.iter_mut().rev() {
+            // Among few origins, a poll saves less than it costs.
+            let is_small = state.seen.len() + state.expected.len() < POPULAR_RECRUIT_COUNT;
+            let interval_ms = (POLL_INTERVAL_MS << u8::from(is_small && context.load.is_scarce()))
+                + (POLL_FRAME_COUNT * context.load.get_frame_ms() as f64) as Ms
+                + context.get_scarce_latency_ms() / 3
+                + (POLL_DELAY_FACTOR * context.get_queue_delay_ms() as f64) as Ms;
+            if !state.is_polling(context, slot)
+                || context.now_ms < state.poll_ms - interval_ms * 2 / 3
+                || polls.len() == MAX_POLL_COUNT
+            {
+                continue;
+            }
+            let mut received = Vec::from_iter(state.seen.iter().map(|(unit, _)| *unit));
+            received.sort_unstable();
+            received.dedup();
+            let poll = Poll {
+                slot,
+                round_trip_ms,
+                received,
+            };
+            let Some(remaining) = room.checked_sub(poll.measure_length()) else {
+                continue;
+            };
+            state.remaining_poll_count = state.remaining_poll_count.saturating_sub(1);
+            state.poll_ms =
+                context.now_ms + interval_ms + interval_ms * Ms::from(state.quiet_poll_count) / 4;
+            state.quiet_poll_count = state.quiet_poll_count.saturating_add(1);
+            context.is_due(state.poll_ms);
+            // A recruit pays for its polls, unless several origins have chosen it.
+            if (context.planner).is_planned(context.get_own_unit(), context.timing.to_round(slot))
+                || !is_small
+                || context.try_spend_share(
+                    &mut self.poll_budget,
+                    RECRUIT_POLL_SHARE,
+                    RECRUIT_POLL_SHARE.frame_bytes,
+                )
+            {
+                room = remaining;
+                polls.push(poll);
+            }
+        }
+        polls
     }
 
     pub fn handle_verdicts(
@@ -240,6 +294,8 @@ impl Collector {
         accept_bundle: &mut AcceptBundle,
     ) {
         self.is_verifying = false;
+        self.adopter
+            .count_failures(verdicts.iter().filter(|verdict| verdict.is_err()).count());
         let mut groups: BTreeMap<_, Vec<VerifiedBundle>> = BTreeMap::new();
         let mut rivals = Vec::new();
         for single in verdicts.into_iter().flatten() {
@@ -258,6 +314,9 @@ impl Collector {
             let is_repeated = group
                 .iter()
                 .any(|other| other.runs()[0].certificate.key.unit == certificate.key.unit);
+            if group.iter().any(|other| other.id() == single.id()) {
+                continue;
+            }
             match is_repeated
                 || context.replica.ledger.compare_run(&single.runs()[0]) == Comparison::Rival
             {
@@ -273,121 +332,139 @@ impl Collector {
 }
 
 impl SlotState {
+    /// Call it at the start of the slot. Without it, an origin whose every uplink is lost gets no poll.
+    fn expect_origins(&mut self, context: &Context) {
+        let (slot, own_unit) = (context.time.slot, context.get_own_unit());
+        let (ranked, topology) = (context.rank_collectors(slot), &context.planner.topology);
+        let is_expected = |unit: &UnitId| {
+            let mut collectors = ranked.iter();
+            *unit != own_unit
+                && collectors.find(|other| is_safely_linked(topology, *unit, **other))
+                    == Some(&own_unit)
+                && self.seen.iter().all(|(other, _)| other != unit)
+        };
+        let heads = context.replica.ledger.iter_heads();
+        let due = heads.filter(|head| head.slot + context.load.cadence == slot);
+        self.expected = due.map(|head| head.key.unit).filter(is_expected).collect();
+        self.poll_ms = context.now_ms + context.load.get_uplink_window_ms() / 2;
+    }
+
+    /// Congestion spaces the bundles after the first.
+    fn is_bundle_due(&self, context: &mut Context) -> bool {
+        // No uplink arrives before the radio's next batch.
+        let batches = &context.link.radio.batches;
+        let lead_ms = batches.get_interval_ms() - batches.get_hold_ms(context.now_ms);
+        self.due_ms
+            .is_some_and(|due_ms| context.is_due(due_ms - lead_ms))
+            && self.bundled_ms.is_none_or(|[bundled_ms, repair_ms]| {
+                context.is_due(bundled_ms + MAX_BUNDLE_INTERVAL_MS)
+                    || context.is_repair_due(repair_ms + get_bundle_interval_ms(context) - lead_ms)
+            })
+    }
+
+    fn is_polling(&mut self, context: &Context, slot: Slot) -> bool {
+        if context.now_ms >= self.poll_ms {
+            let is_open = context.get_slot_age_ms(slot) < EXPECTATION_MS;
+            let ledger = &context.replica.ledger;
+            (self.expected).retain(|unit| {
+                is_open && ledger.get_head(*unit).is_some_and(|head| head.slot < slot)
+            });
+        }
+        self.remaining_poll_count > 0 || !self.expected.is_empty()
+    }
+
     /// Returns whether the uplink is new.
-    fn add_backup(&mut self, bundle: Bundle) -> bool {
-        let mut versions = self
-            .backups
-            .iter()
-            .filter(|other| get_key(other) == get_key(&bundle));
+    fn add_backup(&mut self, context: &Context, bundle: Bundle) -> bool {
+        let mut versions =
+            (self.backups.iter()).filter(|(other, _)| get_key(other) == get_key(&bundle));
         let is_new = versions.clone().count() < MAX_VERSION_COUNT
-            && versions.all(|other| other.id() != bundle.id());
-        self.backups.extend(is_new.then_some(bundle));
+            && versions.all(|(other, _)| other.id() != bundle.id());
+        let due_ms = get_backup_ms(context, bundle.slot());
+        self.backups.extend(is_new.then_some((bundle, due_ms)));
         is_new
     }
 
-    /// Returns the backups that no bundle has brought, once the collectors' bundles are due.
-    fn take_lost_backups(&mut self, context: &mut Context, slot: Slot) -> Vec<Bundle> {
-        let due_age_ms = context.load.get_uplink_end_ms()
-            + BACKUP_MARGIN_MS
-            + BACKUP_DELAY_COUNT * (context.peers.delay_ms + context.load.get_frame_ms());
-        if !context.is_due(context.now_ms + due_age_ms - context.get_slot_age_ms(slot)) {
+    /// Returns the backups that no bundle has brought in time.
+    fn take_lost_backups(&mut self, context: &mut Context) -> Vec<Bundle> {
+        let first_ms = self.backups.iter().map(|(_, due_ms)| *due_ms).min();
+        if !first_ms.is_some_and(|due_ms| context.is_repair_due(due_ms)) {
             return Vec::new();
         }
         // Otherwise a missing bundle is more likely queued than lost.
-        let is_push_prompt = !context.convergence.is_active(context.now_ms)
-            && (!context.is_congested()
-                || context.link.radio.has_sensor()
-                    && !context.load.is_slow()
-                    && context.peers.get_unsensed_loss() < INDEPENDENT_LOSS);
-        let is_loss_likely = (is_push_prompt
-            || context.planner.replaced_round >= context.timing.to_round(slot))
-            && context.is_picture_fresh();
-        let mut backups = std::mem::take(&mut self.backups);
-        let keys = Vec::from_iter(backups.iter().map(get_key));
-        backups.retain(|bundle| {
+        let is_loss_likely = context.is_loss_likely();
+        let keys = Vec::from_iter(self.backups.iter().map(|(bundle, _)| get_key(bundle)));
+        let due = (self.backups).extract_if(.., |(_, due_ms)| {
+            *due_ms < context.get_repair_ms() + BUNDLE_INTERVAL_MS / 2
+        });
+        let is_lost = |bundle: &Bundle| {
             let version_count = keys.iter().filter(|key| **key == get_key(bundle)).count();
             is_needed(context, bundle)
                 && self.seen.iter().all(|(_, id)| *id != bundle.id())
                 && (is_loss_likely
                     || version_count > 1
                     || context.replica.ledger.compare_run(&bundle.runs()[0]) == Comparison::Rival)
-        });
-        backups
-    }
-
-    /// Returns the runs that have no time to wait for the other origins' repeats.
-    fn take_retries(&mut self, context: &mut Context) -> Vec<Bundle> {
-        if !(self.retry_due_ms).is_some_and(|due_ms| due_ms != Ms::MAX && context.is_due(due_ms)) {
-            return Vec::new();
-        }
-        self.retry_due_ms = Some(Ms::MAX);
-        // Otherwise the earlier runs are more likely queued than lost.
-        if !context.is_picture_fresh() {
-            return Vec::new();
-        }
-        let is_retry = |bundle: &mut Bundle| follows_lost_run(context, bundle);
-        let retries = self.waiting.extract_if(.., is_retry);
-        Vec::from_iter(retries.filter(|bundle| is_needed(context, bundle)))
+        };
+        due.map(|(bundle, _)| bundle).filter(is_lost).collect()
     }
 
     /// A rogue can recruit many nodes for one run, so each waits a random time for another's bundle.
     fn add_uplink(&mut self, context: &mut Context, bundle: Bundle, max_backoff_ms: Ms) {
         let (now_ms, window_ms) = (context.now_ms, context.load.get_uplink_window_ms());
         let age_ms = context.get_slot_age_ms(bundle.slot());
-        // The first uplinks are spread over the window, so a later one has less of it ahead.
-        let remaining_ms = (window_ms - age_ms).clamp(0, window_ms);
-        if self.seen.is_empty() {
-            self.poll_ms = now_ms + remaining_ms / 2;
+        if self.seen.is_empty() && self.expected.is_empty() {
+            self.poll_ms = now_ms + (window_ms - age_ms).clamp(0, window_ms) / 2;
         }
-        // No repeat comes after the end of the uplinks.
-        let end_ms = now_ms + context.load.get_uplink_end_ms() - age_ms;
+        let first_ms = now_ms + (get_first_bundle_age_ms(context) - age_ms);
         let due_ms = match self.bundled_ms {
-            None => (now_ms + remaining_ms + context.load.get_collect_ms()).min(end_ms),
-            Some(bundled_ms) => (bundled_ms + BUNDLE_INTERVAL_MS).max(now_ms + POLL_INTERVAL_MS),
+            None => first_ms.max(now_ms + POLL_INTERVAL_MS),
+            Some([bundled_ms, _]) => (bundled_ms + get_bundle_interval_ms(context)).max(now_ms),
         };
         if self.seen.len() == POPULAR_RECRUIT_COUNT {
             self.due_ms = self.due_ms.map(|backoff_end_ms| backoff_end_ms.min(due_ms));
         }
         self.due_ms
             .get_or_insert_with(|| due_ms + context.draw_backoff_ms(max_backoff_ms));
-        let end_ms = if max_backoff_ms == IMPLAUSIBLE_BACKOFF_MS {
-            NEVER
-        } else {
-            end_ms
-        };
-        self.remaining_poll_count = if now_ms < end_ms {
-            QUIET_POLL_COUNT
-        } else {
-            u8::from(end_ms != NEVER)
-        };
-        if max_backoff_ms == 0 && follows_lost_run(context, &bundle) {
-            self.retry_due_ms.get_or_insert(now_ms + RETRY_WINDOW_MS);
+        if max_backoff_ms < IMPLAUSIBLE_BACKOFF_MS {
+            (self.remaining_poll_count, self.quiet_poll_count) = (QUIET_POLL_COUNT, 0);
         }
         self.seen
             .push((bundle.runs()[0].certificate.key.unit, bundle.id()));
         self.waiting.push(bundle);
     }
+}
 
-    fn make_poll(&self, slot: Slot) -> Poll {
-        let mut received = Vec::from_iter(self.seen.iter().map(|(unit, _)| *unit));
-        received.sort_unstable();
-        received.dedup();
-        Poll { slot, received }
-    }
+fn get_collect_margin_ms(context: &Context) -> Ms {
+    (context.get_repair_margin_ms() / 2).min(MAX_COLLECT_MARGIN_MS)
+}
+
+fn get_bundle_interval_ms(context: &Context) -> Ms {
+    let interval_ms =
+        BUNDLE_INTERVAL_MS + get_collect_margin_ms(context) + context.load.get_fading_margin_ms();
+    (context.load.scale_wait_ms(interval_ms)).min(MAX_BUNDLE_INTERVAL_MS)
+}
+
+fn get_first_bundle_age_ms(context: &Context) -> Ms {
+    context.load.get_uplink_window_ms()
+        + context.load.get_collect_ms()
+        + 2 * context.get_queue_delay_ms()
+        + context.peers.get_latency_ms()
+        + get_collect_margin_ms(context)
+}
+
+/// Returns the repair clock's time at which a backup bundles an uplink of `slot` that arrives now.
+fn get_backup_ms(context: &Context, slot: Slot) -> Ms {
+    let hold_ms = get_first_bundle_age_ms(context) - context.get_slot_age_ms(slot);
+    context.get_repair_ms()
+        + hold_ms.max(get_bundle_interval_ms(context))
+        + context
+            .load
+            .scale_wait_ms(BACKUP_MARGIN_MS + context.load.get_fading_margin_ms())
+        + BACKUP_DELAY_COUNT * context.peers.get_latency_ms()
+        + context.get_repair_margin_ms()
 }
 
 fn get_key(single: &Bundle) -> KeyId {
     single.runs()[0].certificate.key
-}
-
-/// Returns whether the origin's previous run is missing, and its first fix is near its deadline.
-fn follows_lost_run(context: &Context, single: &Bundle) -> bool {
-    let run = &single.runs()[0];
-    let head = context.replica.ledger.get_head(run.certificate.key.unit);
-    head.is_some_and(|head| {
-        head.slot + (run.updates.len() as Slot) < single.slot()
-            && RETRY_AGE_MS.contains(&context.get_slot_age_ms(head.slot + 1))
-    })
 }
 
 /// Returns whether an uplink is its origin's newest run, or contradicts one.

@@ -1,10 +1,16 @@
 //! The live path's activities. Each keeps its own state, and meets the others through the context.
 
 pub mod acknowledger;
+pub mod adopter;
 pub mod allowances;
 pub mod collector;
 pub mod decoder;
+pub mod early_copies;
+pub mod failover;
+pub mod feedback;
+pub mod local_scope;
 pub mod origin;
+pub mod pruner;
 pub mod puller;
 pub mod surveyor;
 mod tagger;

@@ -1,13 +1,12 @@
 //! Signs the node's own runs, and sends each to one collector until that has it.
 //!
-//! A run that was lost is not sent in a later slot, where it would need a bundle of its own. The
-//! origin signs a new one.
+//! A repeat needs evidence of a loss: a poll or the sensor. Delay then slows the repeats instead of
+//! adding any. Those after a timeout are so far apart that the whole fleet's fit the channel.
 
-use firemesh_link::budget::Budget;
 use firemesh_link::radio::Ticket;
 use firemesh_log::{VerifiedBundle, encode_bundle};
 use firemesh_replica::item::encode_bundle_item;
-use firemesh_types::{FrameType, Slot, UnitId, UnitKind};
+use firemesh_types::{FrameType, Slot, UnitId};
 use rand::Rng;
 
 use crate::context::{Context, Received, to_own_item};
@@ -15,10 +14,11 @@ use crate::parameters::*;
 use crate::plan::compute_rendezvous_hash;
 use crate::rounds::RoundTiming;
 use crate::state::peers::Peer;
+use crate::state::sectors::is_safely_linked;
 use crate::tasks::collector::Collector;
-use crate::tasks::puller::Puller;
+use crate::tasks::failover::has_member_failed;
 use crate::tasks::surveyor::Surveyor;
-use crate::wire::poll::Poll;
+use crate::wire::broadcast::Broadcast;
 use crate::wire::uplink::Uplink;
 
 #[derive(Default)]
@@ -27,7 +27,6 @@ pub struct Origin {
     was_last_bundled: bool,
     /// The slot in which the node last decided whether to sign.
     decided_slot: Slot,
-    blind_budget: Budget,
     /// The earlier runs that were in no bundle when the next was signed, with their collectors.
     unconfirmed: Vec<(Slot, UnitId)>,
     /// The collectors that lost a run, once for each, and until when that counts.
@@ -36,27 +35,34 @@ pub struct Origin {
 
 struct OwnRun {
     bundle: VerifiedBundle,
+    /// The age of its slot when it was signed.
+    signed_age_ms: Ms,
     collector: Option<UnitId>,
     /// The collector that lost the previous run, or has not answered this one.
     failed_collector: Option<UnitId>,
+    step: Step,
+    /// When the step ends, unless a poll or the sensor ends it earlier.
     due_ms: Ms,
+    /// A timeout also needs the repair clock to reach this.
+    repair_due_ms: Ms,
     sent_ms: Ms,
+    /// When the collector was chosen.
+    chosen_ms: Ms,
     sent_count: u8,
+    /// Since the collector was last heard.
     timeout_count: u8,
-    /// True if the run replaces a lost one, and so has little time left.
-    is_retry: bool,
-    /// True if the previous run was in no bundle when this one was signed.
-    follows_loss: bool,
-    was_polled: bool,
-    /// True if the collector is a crew, on a radio that reports departures.
-    is_sparse: bool,
-    /// True if a poll, and not a timeout, has made the next uplink due.
-    is_prompted: bool,
-    /// True if the sensor found the last frame clear, on a channel where most such frames arrive.
-    was_clear: bool,
-    is_acknowledged: bool,
     /// True once `take_silent_run` has found that no run follows.
     is_silent: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    /// With the number of copies that remain.
+    Send(u8),
+    AwaitPoll,
+    /// A collector has acknowledged the run.
+    AwaitBundle,
+    Done,
 }
 
 impl Origin {
@@ -74,7 +80,7 @@ impl Origin {
             .get_head(own_key.unit)
             .is_some_and(|head| head.key == own_key);
         run.bundle.runs()[0].certificate.key == own_key
-            && (run.is_acknowledged
+            && (run.step == Step::AwaitBundle
                 || was_bundled && self.was_last_bundled
                 || is_bundled(context, &run.bundle))
     }
@@ -93,74 +99,54 @@ impl Origin {
 
     /// Returns whether the node must read polls without delay.
     pub fn is_awaiting_poll(&self) -> bool {
-        self.run
-            .as_ref()
-            .is_some_and(|run| run.sent_count > 0 && run.due_ms != Ms::MAX)
+        (self.run.as_ref()).is_some_and(|run| {
+            run.sent_count > 0 && matches!(run.step, Step::Send(_) | Step::AwaitPoll)
+        })
     }
 
-    pub fn is_awaiting_crew(&self) -> bool {
-        self.is_awaiting_poll() && self.run.as_ref().is_some_and(|run| run.is_sparse)
-    }
-
-    pub fn poll(
-        &mut self,
-        context: &mut Context,
-        collector: &mut Collector,
-        surveyor: &Surveyor,
-        puller: &Puller,
-    ) {
-        self.sign_run(context, collector, puller);
-        let Some(run) = &mut self.run else { return };
-        if run.due_ms == Ms::MAX
-            || !context.is_due(run.due_ms)
-            || context.link.radio.is_queued(Ticket::Uplink)
-        {
+    pub fn poll(&mut self, context: &mut Context, collector: &mut Collector, surveyor: &Surveyor) {
+        self.sign_run(context, collector);
+        let Some(run) = self.run.as_mut().filter(|run| run.step != Step::Done) else {
+            return;
+        };
+        if !context.is_due(run.due_ms) || context.link.radio.is_queued(Ticket::Uplink) {
             return;
         }
-        let slot = run.bundle.slot();
-        // A crew collects for few origins, so it may not poll until this uplink arrives.
-        let is_sparse = context.link.radio.profile.has_send_reports
-            && run.collector.is_some_and(|unit| {
-                context.replica.directory.get_trusted_kind(unit) == Some(UnitKind::Crew)
-            });
-        run.is_sparse = is_sparse;
-        let extension_ms = match (is_sparse, run.was_polled) {
-            (true, _) => CREW_UPLINK_EXTENSION_MS,
-            (false, true) => MAX_UPLINK_EXTENSION_MS,
-            (false, false) => 0,
-        };
-        if is_bundled(context, &run.bundle)
-            || context.get_slot_age_ms(slot) >= context.timing.get_uplink_end_ms() + extension_ms
-        {
+        if is_bundled(context, &run.bundle) || run.has_ended(context) {
+            // An acknowledgement stays, as evidence for the next run's choice of a collector.
+            if run.step != Step::AwaitBundle {
+                run.step = Step::Done;
+            }
             run.due_ms = Ms::MAX;
             return;
         }
-        let wait_ms = TIMEOUT_DELAY_COUNT * context.get_queue_delay_ms();
-        let timeout_ms = if run.is_retry {
-            RETRY_TIMEOUT_MS + wait_ms / 2
-        } else {
-            UPLINK_TIMEOUT_MS + wait_ms
-        } + (TIMEOUT_CONGESTION_MS * (context.load.congestion - 1.0).max(0.0))
-            as Ms;
-        let timeout_ms = timeout_ms.min(run.get_max_timeout_ms(context));
-        if run.sent_count > 0
-            && !std::mem::take(&mut run.is_prompted)
-            && context.now_ms - run.sent_ms >= timeout_ms
-        {
-            if !try_pay_blind(context, &mut self.blind_budget) {
-                run.due_ms = context.now_ms + UPLINK_TIMEOUT_MS;
-                return;
-            }
-            run.timeout_count += 1;
-            if run.was_clear && !run.was_polled && !context.is_congested()
-                || run
-                    .timeout_count
-                    .is_multiple_of(COLLECTOR_ATTEMPT_COUNT << u8::from(is_sparse))
-            {
-                run.failed_collector = run.collector.take();
-            }
+        if let Some(due_ms) = run.find_later_timeout_ms(context) {
+            run.due_ms = due_ms;
+            context.is_due(due_ms);
+            return;
         }
+        let copy_count = match run.step {
+            Step::Send(copy_count) => copy_count,
+            Step::AwaitPoll => {
+                run.timeout_count += 1;
+                run.check_collector(context);
+                if may_repeat_blindly(context, run.sent_ms) {
+                    run.count_copies(context)
+                } else {
+                    1
+                }
+            }
+            _ => {
+                self.unconfirmed
+                    .extend(run.collector.map(|unit| (run.bundle.slot(), unit)));
+                run.failed_collector = run.collector.take();
+                run.sent_count = run.sent_count.max(LATE_UPLINK_COUNT);
+                run.count_copies(context)
+            }
+        };
+        let slot = run.bundle.slot();
         run.collector = run.collector.or_else(|| {
+            run.chosen_ms = context.now_ms;
             let count_failures = |unit| {
                 self.failures
                     .iter()
@@ -183,79 +169,94 @@ impl Origin {
                     || count_failures(unit) >= MAX_FAILURE_COUNT
             })
         });
-        let key = run.collector.and_then(|unit| context.get_send_key(unit));
-        let backup = run
-            .collector
-            .and_then(|unit| choose_backup(context, slot, unit));
-        let backup_key = key.and(backup).and_then(|unit| context.get_send_key(unit));
-        let frame = Uplink::encode(
-            &run.bundle,
-            context.link.radio.is_flooded(context.now_ms)
-                || context.now_ms - context.link.radio.polluted_ms < FLOOD_MEMORY_MS,
-            &Vec::from_iter(key.into_iter().chain(backup_key)),
-        );
-        // Without a collector, the frame only tells the neighbours of this node. In a long slot
-        // it is repeated, because one of them may be overheard in time.
-        run.due_ms = match key.is_some() || context.timing.has_long_slots() {
-            true => context.now_ms + context.rng.random_range(timeout_ms..timeout_ms * 3 / 2),
-            false => Ms::MAX,
+        run.send_uplink(context);
+        (run.step, run.due_ms) = match copy_count {
+            1 => (Step::AwaitPoll, run.start_timeout(context)),
+            _ => (
+                Step::Send(copy_count - 1),
+                context.now_ms + INDEPENDENT_INTERVAL_MS,
+            ),
         };
         context.is_due(run.due_ms);
-        tracing::debug!(collector = ?run.collector.map(|unit| unit.0), age_ms = context.get_slot_age_ms(slot), "uplink sent");
-        (run.sent_ms, run.sent_count) = (context.now_ms, run.sent_count.saturating_add(1));
-        context.transmit(frame, FrameType::Uplink, Ticket::Uplink);
     }
 
-    /// Only a collector's own frame triggers a prompt repeat, so repeats cannot crowd it out.
-    pub fn handle_poll(&mut self, context: &Context, sender: UnitId, poll: &Poll, delay_ms: Ms) {
-        let is_polled =
-            |run: &&mut OwnRun| run.bundle.slot() == poll.slot && run.collector == Some(sender);
-        let Some(run) = self.run.as_mut().filter(is_polled) else {
+    /// A collector polls soon after an uplink arrives, so any later frame of it shows a loss too.
+    pub fn handle_broadcast(
+        &mut self,
+        context: &mut Context,
+        sender: UnitId,
+        broadcast: &Broadcast,
+    ) {
+        let is_waiting = |run: &&mut OwnRun| {
+            run.collector == Some(sender) && matches!(run.step, Step::Send(_) | Step::AwaitPoll)
+        };
+        let Some(run) = self.run.as_mut().filter(is_waiting) else {
             return;
         };
-        let round_trip_ms = match context.link.radio.has_sensor() {
-            // The poll must have been made after the uplink left.
-            true => delay_ms + context.link.radio.departed_ms - run.sent_ms + 1,
-
-            // A fair queue delays a short frame less than the broadcasts.
-            false => (2 * context.peers.delay_ms).min(delay_ms * 5 / 2) + 6,
+        let poll = (broadcast.polls.iter()).find(|poll| poll.slot == run.bundle.slot());
+        if poll.is_some_and(|poll| poll.received.binary_search(&context.get_own_unit()).is_ok()) {
+            run.await_bundle(context);
+            return;
+        }
+        let radio = &context.link.radio;
+        if run.step != Step::AwaitPoll || radio.is_queued(Ticket::Uplink) {
+            return;
+        }
+        let round_trip_ms = poll.and_then(|poll| poll.round_trip_ms);
+        let mut arrival_ms = match radio.profile.has_send_reports {
+            true => radio.departed_ms + 2 * context.peers.get_latency_ms() + 1,
+            false => run.sent_ms + round_trip_ms.unwrap_or(2 * context.peers.delay_ms + 6),
         };
-        (run.timeout_count, run.was_polled) = (0, true);
-        if poll.received.binary_search(&context.get_own_unit()).is_ok() {
-            (run.is_acknowledged, run.due_ms) = (true, Ms::MAX);
-        } else if context.now_ms - run.sent_ms >= round_trip_ms
-            && !context.link.radio.is_queued(Ticket::Uplink)
-            && run.sent_count < MAX_UPLINK_COUNT
+        match poll {
+            Some(_) => run.timeout_count = 0,
+            None => {
+                let start_ms = context.now_ms - context.get_slot_age_ms(run.bundle.slot());
+                arrival_ms = arrival_ms.max(start_ms + context.load.get_uplink_window_ms())
+                    + POLL_INTERVAL_MS;
+            }
+        }
+        if context
+            .peers
+            .to_own_time_ms(sender, broadcast.uptime_ms, context.now_ms)
+            >= arrival_ms
         {
-            run.is_prompted = true;
-            run.was_clear = false;
-            run.due_ms = context.now_ms;
+            // A unit that is no collector for this origin never polls.
+            run.timeout_count += u8::from(poll.is_none());
+            run.check_collector(context);
+            // On an IP radio the poll may still be queued.
+            run.step = Step::Send(
+                if poll.is_some() || context.link.radio.profile.has_send_reports {
+                    run.count_copies(context)
+                } else {
+                    1
+                },
+            );
+            // The first repeats are many, and would collide.
+            let spread_ms = REPEAT_SPREAD_MS >> run.sent_count.saturating_sub(1).min(8);
+            run.due_ms = context.now_ms + context.rng.random_range(0..=spread_ms);
+        } else if poll.is_some() {
+            run.due_ms = run.start_timeout(context);
         }
     }
 
     pub fn handle_outcome(&mut self, context: &mut Context, is_clear: bool) {
-        if let Some(run) = &mut self.run
-            && is_clear
-            && context.peers.get_unsensed_loss() < 0.1
-        {
-            run.was_clear = true;
-            run.due_ms = run
-                .due_ms
-                .max(context.now_ms + CLEAR_TIMEOUT_MS + 4 * context.peers.delay_ms);
-        }
+        let Some(run) = self.run.as_mut().filter(|run| run.step == Step::AwaitPoll) else {
+            return;
+        };
         // Acknowledgements make the ratio of data frames say nothing of the sensor.
         let is_sensor_reliable = context.peers.delivery_ratios[1] < REPEAT_THRESHOLD
             && context.load.get_acknowledgement_interval_ms().is_none()
             && !context.link.radio.is_overrun(context.now_ms);
-        if let Some(run) = &mut self.run
-            && !is_clear
-            && run.due_ms != Ms::MAX
+        if is_clear && context.peers.get_unsensed_loss() < 0.1 {
+            run.due_ms =
+                (run.due_ms).max(context.now_ms + CLEAR_TIMEOUT_MS + 4 * context.peers.delay_ms);
+        } else if !is_clear
             && run.sent_count <= MAX_SENSED_REPEAT_COUNT
             && is_sensor_reliable
-// Where most dwells are silent, the sensor errs or the loss is hopeless.
-&& (context.link.radio.get_clear_fraction() >= MIN_CLEAR_FRACTION || context.draw_slack())
+            // Where most dwells are silent, the sensor errs or the loss is hopeless.
+            && (context.link.radio.get_clear_fraction() >= MIN_CLEAR_FRACTION || context.draw_slack())
         {
-            run.due_ms = context.now_ms;
+            (run.step, run.due_ms) = (Step::Send(1), context.now_ms);
         }
     }
 
@@ -283,7 +284,7 @@ impl Origin {
         }
     }
 
-    fn sign_run(&mut self, context: &mut Context, collector: &mut Collector, puller: &Puller) {
+    fn sign_run(&mut self, context: &mut Context, collector: &mut Collector) {
         let segment = context.replica.own_log.get_segment();
         let (Some(head), cadence) = (segment.last(), context.load.cadence) else {
             return;
@@ -292,24 +293,13 @@ impl Origin {
         if slot != context.time.slot || slot == self.decided_slot {
             return;
         }
-        // A change of phase may lengthen a run only while that leaves time for a retry.
+        // A change of sector may lengthen a run only while that leaves time for repeats.
         let max_length = cadence.max(context.timing.get_max_cadence() - 1);
         let is_due = segment.len() as u64 >= max_length
-            || slot % cadence == context.planner.get_phase(context.load.get_phase_count())
+            || slot % cadence == context.sectors.find_sector(context.get_own_unit(), context.load.get_sector_count())
             // The first run of a segment does not wait, because the unit has been silent.
             || head.starts_segment() && context.peers.iter().next().is_some();
-        // Under congestion a run is more likely late than lost, and many origins would retry at once.
-        let is_retry = self.run.as_ref().is_some_and(|run| {
-            run.is_lost(context, puller)
-                && (run.is_loss_evident(context)
-                    && !run.is_acknowledged
-                    && !run.was_clear
-                    && context.load.congestion < MAX_RETRY_CONGESTION
-                    || context.is_picture_fresh()
-                    || context.draw_slack())
-        }) && !context.load.is_congestion_unknown(context.now_ms)
-            && try_pay_blind(context, &mut self.blind_budget);
-        if !is_due && !is_retry {
+        if !is_due {
             self.decided_slot = slot;
             return;
         }
@@ -327,127 +317,222 @@ impl Origin {
         self.was_last_bundled = last
             .as_ref()
             .is_none_or(|run| is_bundled(context, &run.bundle));
-        if let Some(run) = last
-            .as_ref()
-            .filter(|run| run.is_acknowledged && !self.was_last_bundled)
-        {
+        let lost = last.filter(|_| !self.was_last_bundled);
+        if let Some(run) = lost.as_ref().filter(|run| run.step == Step::AwaitBundle) {
             self.unconfirmed
                 .extend(run.collector.map(|unit| (run.bundle.slot(), unit)));
         }
         self.count_failures(context);
-        let mut window_ms = context.load.get_uplink_window_ms();
-        if is_retry && context.is_picture_fresh() {
-            window_ms = window_ms.min(RETRY_WINDOW_MS);
-        }
-        let offset_ms = context.rng.random_range(0..=window_ms);
         // A member collects its own run, unless nobody has taken its last bundle. Under overload
         // the bundles of a crew yield, so its neighbours need its uplink.
         let is_own_collector = context.planner.is_on_duty(slot)
             && (context.is_drone()
                 || context.load.get_peak_congestion() <= 1.0 && context.is_picture_fresh())
-            && context.now_ms - context.peers.heard_ms < COLLECTOR_TIMEOUT_MS;
+            && context.now_ms - context.peers.heard_ms < COLLECTOR_TIMEOUT_MS
+            && is_first_collector(context, slot);
         if is_own_collector {
             collector.add_own_run(context, &bundle);
         }
+        let signed_age_ms = context.get_slot_age_ms(slot);
+        // The delays of late sources spread their uplinks too.
+        let window_ms = (context.load.get_uplink_window_ms() - signed_age_ms / 2).max(0);
         self.run = Some(OwnRun {
             bundle,
+            signed_age_ms,
             collector: None,
-            // A collector that polled and lacked the run is not at fault, unless that was a retry too.
-            failed_collector: last
-                .filter(|run| match is_retry {
-                    true => run.is_acknowledged || !run.was_polled || run.is_retry,
-                    // An overheard unit may never collect, and a liar must not get two runs in a row.
-                    false => {
-                        !(self.was_last_bundled
-                            || run.was_polled && context.load.congestion > DISTURBED_CONGESTION)
-                    }
-                })
+            // An overheard unit may never collect, and a liar must not get two runs in a row.
+            failed_collector: (lost.filter(|_| context.load.congestion <= DISTURBED_CONGESTION))
                 .and_then(|run| run.collector),
-            was_polled: false,
-            is_sparse: false,
-            is_prompted: false,
-            was_clear: false,
-            due_ms: if is_own_collector {
-                Ms::MAX
+            step: if is_own_collector {
+                Step::AwaitBundle
             } else {
-                context.now_ms + offset_ms
+                Step::Send(1)
             },
+            due_ms: match is_own_collector {
+                true => Ms::MAX,
+                false => context.now_ms + context.rng.random_range(0..=window_ms),
+            },
+            repair_due_ms: NEVER,
             sent_ms: NEVER,
+            chosen_ms: NEVER,
             sent_count: 0,
             timeout_count: 0,
-            is_retry,
-            follows_loss: !self.was_last_bundled,
-            is_acknowledged: is_own_collector,
             is_silent: false,
         });
     }
 }
 
+/// Returns whether the sector's origins choose no neighbour before this member. Otherwise its run would need a bundle of its own.
+fn is_first_collector(context: &Context, slot: Slot) -> bool {
+    let own_unit = context.get_own_unit();
+    let is_neighbour = |unit: UnitId| {
+        is_safely_linked(&context.planner.topology, own_unit, unit)
+            && context.peers.get(unit).is_some()
+    };
+    let mut earlier = context
+        .rank_collectors(slot)
+        .into_iter()
+        .take_while(|unit| *unit != own_unit);
+    context.load.get_sector_count() == 1 || !earlier.any(is_neighbour)
+}
+
 impl OwnRun {
-    /// A collector polls only once it has a run of the slot. An origin without a sensor that hears no
-    /// poll would otherwise fit one or two uplinks into the slot.
-    fn get_max_timeout_ms(&self, context: &Context) -> Ms {
-        match context.link.radio.profile.has_send_reports {
-            true if self.is_sparse => CREW_UPLINK_TIMEOUT_MS,
-            false if self.is_retry && context.load.congestion < MAX_RETRY_CONGESTION => {
-                MAX_IP_RETRY_TIMEOUT_MS
+    fn send_uplink(&mut self, context: &mut Context) {
+        let slot = self.bundle.slot();
+        let key = self.collector.and_then(|unit| context.get_send_key(unit));
+        let backup = (self.collector).and_then(|unit| choose_backup(context, slot, unit));
+        let backup_key = key.and(backup).and_then(|unit| context.get_send_key(unit));
+        let radio = &context.link.radio;
+        // Without a collector, the frame is for any member that overhears it.
+        let frame = Uplink::encode(
+            &self.bundle,
+            radio.is_flooded(context.now_ms)
+                || context.now_ms - radio.polluted_ms < FLOOD_MEMORY_MS,
+            (self.collector).and_then(|unit| context.peers.to_peer_time_ms(unit, context.now_ms)),
+            &Vec::from_iter(key.into_iter().chain(backup_key)),
+        );
+        tracing::debug!(collector = ?self.collector.map(|unit| unit.0), age_ms = context.get_slot_age_ms(slot), "uplink sent");
+        (self.sent_ms, self.sent_count) = (context.now_ms, self.sent_count.saturating_add(1));
+        context.transmit(frame, FrameType::Uplink, Ticket::Uplink);
+    }
+
+    /// Returns how many copies to send without waiting for a poll. Few origins lose many frames in a
+    /// row, so their copies cost little, unless the loss is far beyond the promise.
+    fn count_copies(&self, context: &Context) -> u8 {
+        match self.sent_count {
+            _ if context.peers.frame_loss >= Some(DISTURBED_LOSS) => 1,
+            count => {
+                // Copies replace the rounds of polls that a long latency leaves no time for.
+                let extra_count = u8::from(context.get_scarce_latency_ms() >= LONG_LATENCY_MS);
+                (count.saturating_sub(1).max(1) + extra_count).min(MAX_UPLINK_COPY_COUNT)
             }
-            false if !self.was_polled && context.is_picture_fresh() => UPLINK_TIMEOUT_MS,
-            _ => Ms::MAX,
         }
     }
 
-    /// Returns whether a missing acknowledgement means a loss. A retry is outside its neighbours' slot,
-    /// so no poll shows its loss, and on an IP radio no sensor does.
-    fn is_loss_evident(&self, context: &Context) -> bool {
-        self.was_polled || self.is_retry && !context.link.radio.profile.has_send_reports
-    }
-
-    fn get_bundle_timeout_ms(&self, context: &Context) -> Ms {
-        let expected_ms =
-            context.load.get_uplink_window_ms() + context.load.get_collect_ms() + BUNDLE_MARGIN_MS;
-        // While the next run is in time, a retry is not worth the risk that the bundle is only late.
-        if context.load.cadence as Ms * context.timing.slot_ms <= ROUND_MS && !self.follows_loss {
-            BUNDLE_TIMEOUT_MS
-        } else {
-            expected_ms.min(BUNDLE_TIMEOUT_MS)
-        }
-    }
-
-    fn is_lost(&self, context: &Context, puller: &Puller) -> bool {
-        let age_ms = context.get_slot_age_ms(self.bundle.slot());
-        let is_overdue = match self.is_acknowledged || self.was_polled && self.was_clear {
-            _ if self
-                .collector
-                .is_some_and(|unit| context.peers.is_suspect(unit)) =>
+    /// Returns when to look again, if a timeout has passed that does not yet justify a repeat.
+    fn find_later_timeout_ms(&self, context: &Context) -> Option<Ms> {
+        let due_ms = match self.step {
+            Step::Send(_) | Step::Done => return None,
+            _ if context.get_repair_ms() < self.repair_due_ms => {
+                context.now_ms + (self.repair_due_ms - context.get_repair_ms()).max(10)
+            }
+            Step::AwaitPoll
+                if self.is_sparse(context) || may_repeat_blindly(context, self.sent_ms) =>
             {
-                age_ms >= context.load.get_uplink_end_ms()
+                return None;
             }
-            // The run may be in an item that this node has yet to receive.
-            true => {
-                age_ms >= self.get_bundle_timeout_ms(context) && !puller.is_expecting_items(context)
+            Step::AwaitPoll => {
+                // In a blackout the repeats have the channel to themselves, and a slow channel has few origins.
+                let is_silent = context.link.radio.get_silence_ms(context.now_ms)
+                    > UPLINK_TIMEOUT_MS + context.link.radio.batches.get_interval_ms()
+                    || !context.link.radio.has_received() && context.get_uptime_ms() >= JOIN_MS;
+                let factor = if is_silent || context.load.is_slow() {
+                    1
+                } else {
+                    BUSY_BLIND_FACTOR
+                };
+                self.sent_ms + context.load.get_blind_interval_ms() * factor
             }
+            // While most runs are late, this one is more likely queued than lost.
+            Step::AwaitBundle if context.is_loss_likely() => return None,
+            Step::AwaitBundle => Ms::MAX,
+        };
+        (context.now_ms < due_ms).then(|| due_ms.min(context.now_ms + UPLINK_TIMEOUT_MS))
+    }
+
+    /// Gives up a collector that has had the time to poll, and has not.
+    fn check_collector(&mut self, context: &Context) {
+        let max_count = if self.is_sparse(context) {
+            SPARSE_ATTEMPT_COUNT
+        } else {
+            COLLECTOR_ATTEMPT_COUNT
+        };
+        let peer = self.collector.and_then(|unit| context.peers.get(unit));
+        if (self.timeout_count >= max_count
+            || peer.is_some_and(|peer| has_member_failed(context, peer)))
+            && context.now_ms - self.chosen_ms
+                > 3 * context.peers.get_latency_ms() + UPLINK_TIMEOUT_MS
+        {
+            (self.failed_collector, self.timeout_count) = (self.collector.take(), 0);
+        }
+    }
+
+    /// A crew collects for few origins, so it polls only once this uplink has arrived, and near units
+    /// need the uplink itself. Repeats build no queue in a radio that reports departures.
+    fn is_sparse(&self, context: &Context) -> bool {
+        context.link.radio.profile.has_send_reports
+            && (self.collector).is_some_and(|unit| !context.replica.directory.is_long_range(unit))
+    }
+
+    /// Old runs get airtime only while they are few. A late source and a slow radio take no attempts from a run.
+    fn has_ended(&self, context: &Context) -> bool {
+        let excess_ms =
+            context.get_slot_age_ms(self.bundle.slot()) - context.timing.get_uplink_end_ms();
+        let extension_ms = match self.is_sparse(context) {
+            // Near units need every run that can still be on time.
+            _ if context.timing.is_thinning() => {
+                context.load.get_deadline_age_ms() - context.timing.get_uplink_end_ms()
+            }
+            true => SPARSE_EXTENSION_MS,
+            false => self.signed_age_ms + 3 * context.peers.get_latency_ms(),
+        };
+        excess_ms >= MAX_UPLINK_EXTENSION_MS
+            || excess_ms >= extension_ms && !context.is_picture_fresh()
+    }
+
+    /// Returns when it ends, at the earliest.
+    fn start_timeout(&mut self, context: &mut Context) -> Ms {
+        if self.is_sparse(context) {
+            self.repair_due_ms = NEVER;
+            return context.now_ms
+                + context
+                    .rng
+                    .random_range(UPLINK_TIMEOUT_MS..UPLINK_TIMEOUT_MS * 3 / 2);
+        }
+        let timeout_ms = draw_timeout_ms(context);
+        self.repair_due_ms = context.get_repair_ms() + timeout_ms;
+        context.now_ms + timeout_ms
+    }
+
+    /// The collector may die or lie, and its backup too.
+    fn await_bundle(&mut self, context: &Context) {
+        let age_ms = context.get_slot_age_ms(self.bundle.slot());
+        let is_suspect = (self.collector).is_some_and(|unit| context.peers.is_suspect(unit));
+        let wait_ms = match is_suspect {
+            true => 0,
             false => {
-                age_ms >= context.load.get_uplink_end_ms()
-                    || age_ms >= context.timing.get_uplink_end_ms()
-                        && (self.is_loss_evident(context)
-                            && context.load.congestion < MAX_RETRY_CONGESTION
-                            || context.is_picture_fresh())
+                (context.load.scale_wait_ms(RESEND_AGE_MS) - age_ms)
+                    .max(context.load.scale_wait_ms(BUNDLE_MARGIN_MS))
+                    + 2 * context.peers.get_latency_ms()
+                    + context.get_repair_margin_ms()
             }
         };
-        self.collector.is_some()
-            && is_overdue
-            && (!self.is_sparse || self.due_ms == Ms::MAX)
-            && !is_bundled(context, &self.bundle)
+        self.repair_due_ms = context.get_repair_ms() + wait_ms;
+        (self.step, self.due_ms) = (Step::AwaitBundle, context.now_ms + wait_ms);
     }
 }
 
-/// An IP radio queues seconds of frames, so there the uplinks that no poll has asked for have a budget.
-/// It does not apply while nearly all runs arrive, because few origins then send any.
-fn try_pay_blind(context: &Context, budget: &mut Budget) -> bool {
-    context.link.radio.profile.has_send_reports
-        || context.try_spend_share(budget, BLIND_SHARE, BLIND_SHARE.frame_bytes)
-        || context.is_picture_fresh()
+/// Returns whether few other origins can be in a timeout: frames have arrived since `sent_ms`, and runs are on time.
+fn may_repeat_blindly(context: &Context, sent_ms: Ms) -> bool {
+    context.load.get_blind_interval_ms()
+        <= INDEPENDENT_INTERVAL_MS * Ms::from(MAX_UPLINK_COPY_COUNT)
+        || context.peers.heard_ms > sent_ms
+            && (context.link.radio.profile.has_send_reports
+                || context.load.congestion < MAX_BLIND_CONGESTION)
+            && context.is_picture_fresh()
+}
+
+fn draw_timeout_ms(context: &mut Context) -> Ms {
+    let timeout_ms = UPLINK_TIMEOUT_MS
+        + 3 * context.peers.get_latency_ms()
+        + (3.0 * context.repair_clock.get_rate()) as Ms * context.get_queue_delay_ms()
+        + 2 * context.load.get_frame_ms();
+    // Where all origins can afford it, a repeat does not wait for a long round trip.
+    let timeout_ms = timeout_ms.min(
+        UPLINK_TIMEOUT_MS.max(3 * context.load.get_blind_interval_ms())
+            + 3 * context.get_queue_delay_ms(),
+    );
+    context.rng.random_range(timeout_ms..timeout_ms * 5 / 4)
 }
 
 fn is_bundled(context: &Context, bundle: &VerifiedBundle) -> bool {
@@ -456,21 +541,31 @@ fn is_bundled(context: &Context, bundle: &VerifiedBundle) -> bool {
         .is_some_and(|head| head.hash == *run.head().hash())
 }
 
-/// Returns the nearest member of the next round, which bundles the run if `collector` does not.
+/// Returns the nearest other forwarder in reach, which bundles the run if `collector` does not.
 fn choose_backup(context: &Context, slot: Slot, collector: UnitId) -> Option<UnitId> {
-    let (round, own_unit) = (context.timing.to_round(slot) + 1, context.get_own_unit());
-    let members = context.planner.iter_members(round);
-    members
-        .filter(|unit| ![collector, own_unit].contains(unit) && !context.is_distrusted(*unit))
-        .min_by_key(|unit| {
-            context
-                .planner
+    let (round, own_unit, planner) = (
+        context.timing.to_round(slot),
+        context.get_own_unit(),
+        &context.planner,
+    );
+    (planner
+        .iter_members(round + 1)
+        .chain(planner.iter_standbys(round))
+        .chain(planner.iter_members(round)))
+    .filter(|unit| ![collector, own_unit].contains(unit) && !context.is_distrusted(*unit))
+    .min_by_key(|unit| {
+        (
+            !planner
+                .topology
+                .is_linked(own_unit.to_index(), unit.to_index()),
+            planner
                 .get_distance_m(own_unit, *unit)
-                .map(|metres| metres as u32)
-        })
+                .map(|metres| metres as u32),
+        )
+    })
 }
 
-/// Returns the nearest member of the slot's round. Without one it returns a member of an adjacent
+/// Returns the member of the slot's round that ranks first for the sector. Without one it returns a member of an adjacent
 /// round, or else a neighbour by rendezvous hash.
 fn choose_collector(
     context: &Context,
@@ -483,8 +578,10 @@ fn choose_collector(
         context.get_own_unit(),
         &context.planner,
     );
-    let is_crew = |unit| context.replica.directory.get_trusted_kind(unit) != Some(UnitKind::Drone);
-    let is_heard = |peer: &&Peer| context.now_ms - peer.heard_ms < COLLECTOR_TIMEOUT_MS;
+    let is_crew = |unit| !context.replica.directory.is_long_range(unit);
+    let is_heard = |peer: &&Peer| {
+        context.now_ms - peer.heard_ms < COLLECTOR_TIMEOUT_MS && !has_member_failed(context, peer)
+    };
     // A claim that the node's own plan does not share ranks below one that it does.
     let claimed = context.peers.iter().filter(is_heard).filter_map(|peer| {
         let is_planned = planner.is_planned(peer.unit, round);
@@ -521,6 +618,7 @@ fn choose_collector(
             unit,
         )
     }));
+    let ranked = context.rank_collectors(slot);
     let best = candidates
         .filter(|(_, unit)| !has_failed(*unit) && context.is_credible(*unit))
         .min_by_key(|&(evidence, unit)| {
@@ -533,6 +631,9 @@ fn choose_collector(
                     .topology
                     .is_in_range(own_unit.to_index(), unit.to_index(), 1.2),
                 is_crew(unit),
+                (ranked.iter().position(|other| *other == unit))
+                    .filter(|_| is_safely_linked(&planner.topology, own_unit, unit))
+                    .unwrap_or(usize::MAX),
                 distance_m,
                 unit,
             )
@@ -548,118 +649,4 @@ fn choose_collector(
             )
         })
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use firemesh_log::{Authority, Identity, VerifyJob};
-
-    use super::*;
-    use crate::testing::{SLOT, SLOT_MS, create_context, set_slot_age, sign_run};
-
-    #[test]
-    fn blind_uplinks_have_a_budget_only_while_the_picture_is_late() {
-        let count_uplinks = |head_slot| {
-            let ((context, _), mut budget) = (create_context(head_slot), Budget::default());
-            let attempts = (0..20).map(|_| try_pay_blind(&context, &mut budget));
-            attempts.filter(|is_allowed| *is_allowed).count()
-        };
-        assert_eq!(count_uplinks(SLOT - 1), 20);
-        assert_eq!(count_uplinks(SLOT - 8), BLIND_SHARE.burst_count as usize);
-    }
-
-    /// Returns a run of `SLOT` that its collector has polled for and lacked.
-    fn create_polled_run(identity: &Identity) -> OwnRun {
-        let job = VerifyJob {
-            bundles: vec![sign_run(identity)],
-            weight_seed: Default::default(),
-        };
-        OwnRun {
-            bundle: job.run().remove(0).unwrap(),
-            collector: Some(UnitId(1)),
-            failed_collector: None,
-            due_ms: Ms::MAX,
-            sent_ms: NEVER,
-            sent_count: 2,
-            timeout_count: 0,
-            is_retry: false,
-            follows_loss: false,
-            was_polled: true,
-            is_sparse: false,
-            is_prompted: false,
-            was_clear: false,
-            is_acknowledged: false,
-            is_silent: false,
-        }
-    }
-
-    #[test]
-    fn a_run_that_its_collector_lacked_is_replaced_in_the_next_slot() {
-        let (mut context, identities) = create_context(SLOT - 8);
-        set_slot_age(&mut context, SLOT_MS);
-        let run = create_polled_run(&identities[0]);
-        for (congestion, is_lost) in [(3.0, true), (MAX_RETRY_CONGESTION, false)] {
-            context.load.congestion = congestion;
-            assert_eq!(run.is_lost(&context, &Puller::default()), is_lost);
-        }
-    }
-
-    #[test]
-    fn a_lost_retry_is_replaced_without_a_poll_on_an_ip_radio() {
-        let (mut context, identities) = create_context(SLOT - 8);
-        set_slot_age(&mut context, SLOT_MS);
-        context.load.congestion = 3.0;
-        for is_retry in [false, true] {
-            let run = OwnRun {
-                was_polled: false,
-                is_retry,
-                ..create_polled_run(&identities[0])
-            };
-            assert_eq!(run.is_lost(&context, &Puller::default()), is_retry);
-        }
-    }
-
-    #[test]
-    fn an_uplink_that_draws_no_poll_is_repeated_within_its_slot_on_a_busy_ip_radio() {
-        for (is_retry, min_count) in [(false, 2), (true, 4)] {
-            let (mut context, identities) = create_context(SLOT - 1);
-            (context.load.congestion, context.peers.delay_ms) = (3.0, 60);
-            let run = OwnRun {
-                was_polled: false,
-                is_retry,
-                sent_count: 0,
-                due_ms: context.now_ms,
-                ..create_polled_run(&identities[0])
-            };
-            let mut origin = Origin {
-                run: Some(run),
-                ..Origin::default()
-            };
-            let mut collector =
-                Collector::new(Arc::new(Authority::new(&[1; 32], 500).build_roster()));
-            for age_ms in 0..SLOT_MS {
-                set_slot_age(&mut context, age_ms);
-                context.peers.heard_ms = context.now_ms;
-                context
-                    .link
-                    .radio
-                    .count_departures(context.now_ms, 60, 0, 1);
-                // No other collector is in range.
-                origin.run.as_mut().unwrap().timeout_count = 0;
-                origin.poll(
-                    &mut context,
-                    &mut collector,
-                    &Surveyor::default(),
-                    &Puller::default(),
-                );
-            }
-            let sent_count = origin.run.unwrap().sent_count;
-            assert!(
-                sent_count >= min_count,
-                "is_retry = {is_retry}: {sent_count} uplinks"
-            );
-        }
-    }
 }

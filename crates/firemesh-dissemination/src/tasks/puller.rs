@@ -28,9 +28,13 @@ const REQUEST_BYTES: usize = 16;
 
 pub struct Puller {
     missing: Vec<Missing>,
+    /// The repair clock, but at the full rate for a member, and for a node without one. Those are few,
+    /// and no push reaches them or their listeners. With the monotonic and the repair clock's time at its last step.
+    time_ms: Ms,
+    stepped_ms: [Ms; 2],
     budget: Budget,
     repair_budget: Budget,
-    /// The holder to ask next, and when.
+    /// The holder to ask next, and when. This and `retry_ms` follow `time_ms`.
     scheduled: Option<(UnitId, Ms)>,
     retry_ms: Ms,
     /// How often overheard requests have delayed the next one, for all items together.
@@ -43,6 +47,7 @@ pub struct Puller {
 
 struct Missing {
     id: ItemId,
+    /// By `Puller::time_ms`.
     listed_ms: Ms,
     request_count: u8,
     /// How often an overheard request has delayed the next one.
@@ -86,6 +91,8 @@ impl Default for Puller {
     fn default() -> Self {
         Self {
             missing: Vec::new(),
+            time_ms: 0,
+            stepped_ms: [0; 2],
             budget: Budget::default(),
             repair_budget: Budget::default(),
             scheduled: None,
@@ -98,6 +105,22 @@ impl Default for Puller {
 }
 
 impl Puller {
+    fn advance_time(&mut self, context: &Context) {
+        let is_slowed = match context.is_member() {
+            true => !context.is_drone() && context.has_drones,
+            false => has_member(context) && !context.has_independent_loss(),
+        };
+        let (times_ms, index) = (
+            [context.now_ms, context.get_repair_ms()],
+            usize::from(is_slowed),
+        );
+        self.time_ms += times_ms[index] - std::mem::replace(&mut self.stepped_ms, times_ms)[index];
+    }
+
+    fn is_due(&self, context: &mut Context, due_ms: Ms) -> bool {
+        context.is_repair_due(context.get_repair_ms() + (due_ms - self.time_ms))
+    }
+
     /// A digest replaces its sender's earlier offers.
     pub fn observe_digest(&mut self, context: &mut Context, holder: UnitId, digest: &Digest) {
         for missing in &mut self.missing {
@@ -141,6 +164,7 @@ impl Puller {
         mut items: Vec<(ItemId, bool, Ms)>,
         is_signed: bool,
     ) {
+        self.advance_time(context);
         // What a node has missed before it joined is superseded by then.
         if context.now_ms - context.joined_ms < JOIN_QUIET_MS {
             return;
@@ -193,7 +217,7 @@ impl Puller {
             } else if self.missing.len() < MAX_MISSING_COUNT {
                 self.missing.push(Missing {
                     id,
-                    listed_ms: context.now_ms,
+                    listed_ms: self.time_ms,
                     request_count: 0,
                     deferral_count: 0,
                     offers: SmallVec::from_iter([offer]),
@@ -226,6 +250,7 @@ impl Puller {
     /// A request that this node overhears has reached its holder too, unless losses are independent.
     /// Nothing authenticates it, so it delays the request for an item a few times at most.
     pub fn observe_request(&mut self, context: &Context, ids: &[ItemId]) {
+        self.advance_time(context);
         let max_deferral_count = if context.peers.get_unsensed_loss() < INDEPENDENT_LOSS {
             MAX_DEFERRAL_COUNT
         } else {
@@ -247,12 +272,8 @@ impl Puller {
                 .for_each(|missing| {
                     missing.deferral_count = missing.deferral_count.saturating_add(1)
                 });
-            (self.scheduled, self.retry_ms) = (
-                None,
-                context.now_ms
-                    + RETRY_MS
-                    + 2 * (context.peers.delay_ms + context.load.get_frame_ms()),
-            );
+            (self.scheduled, self.retry_ms) =
+                (None, self.time_ms + RETRY_MS + get_round_trip_ms(context));
         }
     }
 
@@ -264,6 +285,7 @@ impl Puller {
     }
 
     pub fn poll(&mut self, context: &mut Context, decoder: &Decoder) {
+        self.advance_time(context);
         let now_ms = context.now_ms;
         self.missing.retain_mut(|missing| {
             missing.retain_offers(context, |offer| now_ms < offer.expiry_ms);
@@ -273,17 +295,17 @@ impl Puller {
             (self.scheduled, self.deferral_count) = (None, 0);
             return;
         }
-        if !context.is_due(self.retry_ms)
+        if !self.is_due(context, self.retry_ms)
             || self
                 .scheduled
-                .is_some_and(|(_, due_ms)| !context.is_due(due_ms))
+                .is_some_and(|(_, due_ms)| !self.is_due(context, due_ms))
         {
             return;
         }
         let Some((holder, items)) = self.choose_holder(context) else {
             self.scheduled = None;
-            self.retry_ms = context.now_ms + RETRY_MS / 3;
-            context.is_due(self.retry_ms);
+            self.retry_ms = self.time_ms + RETRY_MS / 3;
+            self.is_due(context, self.retry_ms);
             return;
         };
         // A member's listeners wait for it, and it has few rivals.
@@ -315,30 +337,53 @@ impl Puller {
             let max_backoff_ms = (BACKOFF_MS as f64
                 * (1.0 - INDEPENDENT_BACKOFF_FACTOR * context.peers.get_unsensed_loss()))
                 as Ms
-                + (BACKOFF_DELAY_FACTOR * context.load.get_pressure()) as Ms
-                    * context.peers.delay_ms
+                + (BACKOFF_DELAY_FACTOR
+                    * context.peers.delay_ms as f64
+                    * if context.load.is_scarce() && !context.has_independent_loss() {
+                        1.0
+                    } else {
+                        context.load.get_pressure()
+                    }) as Ms
                 + (BACKOFF_FRAME_COUNT * context.load.get_frame_ms() as f64) as Ms;
             let max_backoff_ms = if is_independent {
                 INDEPENDENT_BACKOFF_MS
             } else {
                 max_backoff_ms
             };
-            let due_ms = context.now_ms + 1 + context.draw_backoff_ms(max_backoff_ms);
+            let due_ms = self.time_ms + 1 + context.draw_backoff_ms(max_backoff_ms);
             self.scheduled = Some((holder, due_ms));
-            context.is_due(due_ms);
+            self.is_due(context, due_ms);
             return;
         }
-        self.retry_ms = context.now_ms
+        self.retry_ms = self.time_ms
             + if is_urgent { URGENT_RETRY_MS } else { RETRY_MS }
-            + 2 * (context.peers.delay_ms + context.load.get_frame_ms());
-        context.is_due(self.retry_ms);
+            + get_round_trip_ms(context);
+        self.is_due(context, self.retry_ms);
         self.deferral_count = 0;
-        let is_repair = (context.planner.topology.drones.contains(holder.to_index())
-            || context.is_picture_fresh())
-            && context.peers.get(holder).is_some_and(|peer| {
-                peer.claims_duty(context.get_round())
-                    || peer.claims_duty(context.get_round().saturating_sub(1))
-            });
+        let is_pushed = |missing: &Missing| {
+            items.contains(&missing.id)
+                && (missing.offers.iter()).any(|offer| offer.holder == holder && offer.is_pushed)
+        };
+        // A request to any other holder makes one more forwarder, and so has the smaller budget.
+        let has_room = context.load.congestion < MAX_LONE_REPAIR_CONGESTION;
+        let is_repair = is_urgent && has_room
+            || !has_member(context)
+                && !context.has_independent_loss()
+                && context.replica.directory.is_long_range(holder)
+                && context
+                    .peers
+                    .get(holder)
+                    .is_some_and(|peer| context.is_reliable(peer))
+            || is_independent
+                && has_room
+                && !context.peers.is_suspect(holder)
+                && self.missing.iter().any(is_pushed)
+            || (context.planner.topology.drones.contains(holder.to_index())
+                || context.is_picture_fresh())
+                && context.peers.get(holder).is_some_and(|peer| {
+                    peer.claims_duty(context.get_round())
+                        || peer.claims_duty(context.get_round().saturating_sub(1))
+                });
         let share = if is_repair && is_independent && !context.load.is_slow() {
             LONE_REPAIR_SHARE
         } else if is_repair {
@@ -400,11 +445,7 @@ impl Puller {
         let round = context.get_round();
         let is_on_duty =
             |peer: &Peer| peer.claims_duty(round) || peer.claims_duty(round.saturating_sub(1));
-        let has_member = context.peers.iter().any(|peer| {
-            peer.claims_duty(round)
-                && !peer.is_suspect()
-                && now_ms - peer.heard_ms < MEMBER_TIMEOUT_MS
-        });
+        let has_member = has_member(context);
         let (hold_ms, is_idle) = match context.is_member() {
             true => (MEMBER_HOLD_MS, true),
             false => (
@@ -437,9 +478,24 @@ impl Puller {
             {
                 continue;
             }
-            let wait_ms = now_ms - missing.listed_ms - delay_ms - context.load.get_backlog_ms();
-            let wait_ms =
-                (wait_ms as f64 * (1.0 + CALM_HASTE * (1.0 - context.load.get_pressure()))) as Ms;
+            // On a scarce channel, a forwarder's own repair comes first.
+            let repair_ms = if context.load.is_scarce() && !context.has_independent_loss() {
+                HOLD_LATENCY_COUNT * context.peers.get_latency_ms()
+            } else {
+                0
+            };
+            let wait_ms = self.time_ms
+                - missing.listed_ms
+                - delay_ms
+                - repair_ms
+                - if has_member && !context.is_member() {
+                    context.load.get_backlog_ms()
+                } else {
+                    0
+                };
+            let wait_ms = (wait_ms as f64
+                * (1.0 + CALM_HOLD_SPEEDUP * (1.0 - context.load.get_pressure())))
+                as Ms;
             let offers = missing
                 .offers
                 .iter()
@@ -474,7 +530,9 @@ impl Puller {
             let is_overdue = wait_ms >= MAX_HOLD_MS || is_idle && wait_ms >= hold_ms;
             let offers = offers.filter(|entry| !is_reserved || is_pushing(entry));
             for (offer, peer) in offers.filter(|(offer, peer)| {
-                (offer.is_pushed || is_overdue) && peer.unanswered_count < max_unanswered_count
+                (offer.is_pushed && (context.is_member() || wait_ms >= PUSHED_HOLD_MS)
+                    || is_overdue)
+                    && peer.unanswered_count < max_unanswered_count
             }) {
                 let distance_m = context
                     .planner
@@ -509,25 +567,31 @@ impl Puller {
     }
 }
 
+/// Returns whether a neighbour will push this round's bundles.
+fn has_member(context: &Context) -> bool {
+    context.peers.iter().any(|peer| {
+        peer.claims_duty(context.get_round())
+            && !peer.is_suspect()
+            && context.now_ms - peer.heard_ms < MEMBER_TIMEOUT_MS
+    })
+}
+
+fn get_round_trip_ms(context: &Context) -> Ms {
+    2 * (context.peers.delay_ms + context.load.get_frame_ms())
+}
+
 /// Returns whether the holders may take this node for a frequent requester.
 fn needs_signature(context: &Context) -> bool {
     let holders = context
         .peers
         .iter()
         .filter(|peer| context.is_reliable(peer));
-    let counts = holders
-        .map(|peer| u32::from(peer.unanswered_count) + u32::from(peer.unanswered_sync_count));
+    let counts = holders.map(|peer| u32::from(peer.unanswered_count));
     context.load.get_answer_rate() < 1.0 && counts.sum::<u32>() >= UNSIGNED_REQUEST_COUNT
 }
 
-pub fn send_request(context: &mut Context, holder: UnitId, mut request: Request) {
+fn send_request(context: &mut Context, holder: UnitId, mut request: Request) {
     request.is_signed = needs_signature(context);
-    if request.records.is_some() {
-        request.items = context
-            .store
-            .assemblies
-            .list_missing_ids(context.now_ms, holder);
-    }
     request.is_flooded = context.link.radio.is_flooded(context.now_ms);
     request.delivery_eighths = (8.0 * context.peers.delivery_ratios[0]).round() as u8;
     if let Some(key) = context.get_send_key(holder) {

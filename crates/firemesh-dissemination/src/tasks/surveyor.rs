@@ -1,15 +1,15 @@
 //! Measures the node's own links, and puts the result in its signed log for every node's plan.
 
 use firemesh_log::{MAX_UNHEARD_COUNT, Survey};
-use firemesh_types::{Slot, UnitId, UnitKind};
+use firemesh_types::{LinkModel, Slot, UnitId};
 use rand::Rng;
 
 use crate::context::Context;
 use crate::parameters::*;
-use crate::plan::compute_rendezvous_hash;
+use crate::plan::{Graph, compute_rendezvous_hash};
 use crate::rounds::RoundTiming;
 use crate::state::peers::Peer;
-use crate::state::planner::encode_range;
+use crate::state::planner::{decode_max_range, encode_range};
 
 /// A range that grew by this many steps is reported at once.
 const URGENT_STEP_COUNT: u8 = 4;
@@ -17,6 +17,10 @@ const URGENT_STEP_COUNT: u8 = 4;
 const SPARSE_NEIGHBOUR_COUNT: usize = 24;
 /// A crew that hears this many drones does not depend on other crews.
 const SUFFICIENT_DRONE_COUNT: usize = 3;
+/// A reported unit stays in the survey up to this many ranges away, so that one at the edge is reported once.
+const RETENTION_RANGE_RATIO: f32 = 1.1;
+const MAX_BRIDGE_TARGET_COUNT: usize = 16;
+const MIN_ESTABLISHED_MEMBER_COUNT: usize = 2;
 const OVERHEARD_MS: Ms = 3000;
 const OVERHEARD_SLOT_COUNT: Ms = 3;
 const MIN_OVERHEARD_RANGE_UNIT_COUNT: usize = 32;
@@ -32,11 +36,10 @@ pub struct Surveyor {
     /// The ranges of the mesh that the node joined. Its first estimates rest on too few frames to exceed them.
     joined_codes: [Option<u8>; 2],
     window_started_ms: Ms,
-    /// When any unit was last overheard, and when the last period without one ended.
-    overheard_ms: Ms,
+    /// When the last round without an overheard unit ended.
     silence_end_ms: Ms,
     /// Set if the last report was made under congestion or in a partition, so that some nodes may lack it.
-    is_report_doubtful: bool,
+    may_report_be_lost: bool,
     reported: Survey,
     reported_ms: Ms,
     /// For test harnesses.
@@ -95,14 +98,18 @@ impl Link {
 impl Surveyor {
     /// Only a frame with a current time is evidence of a link, and of a sender that still runs. A long
     /// slot has too few frames to leave any out, and a busy channel delays real ones.
-    pub fn observe_sender(&mut self, context: &Context, unit: UnitId, has_current_time: bool) {
+    pub fn observe_sender(&mut self, context: &mut Context, unit: UnitId, has_current_time: bool) {
         let now_ms = context.now_ms;
         self.get_link(unit).overheard_ms = now_ms;
-        if !has_current_time && is_channel_prompt(context) {
+        if !has_current_time && is_channel_idle(context) {
             return;
         }
-        if now_ms - std::mem::replace(&mut self.overheard_ms, now_ms) > ROUND_MS {
+        let silence_ms = now_ms - std::mem::replace(&mut context.overheard_ms, now_ms);
+        if silence_ms > ROUND_MS {
             self.silence_end_ms = now_ms;
+        }
+        if silence_ms > MIN_SHARED_SILENCE_MS {
+            context.silence_end_ms = now_ms;
         }
         let link = self.get_link(unit);
         (link.current_frame_ms, link.is_newly_overheard) = (now_ms, true);
@@ -121,11 +128,11 @@ impl Surveyor {
     /// During a flood any name is overheard, so the picture must make the link plausible.
     pub fn list_overheard(&self, context: &Context) -> Vec<UnitId> {
         let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
-        let is_noisy =
+        let has_junk_frames =
             context.link.radio.is_overrun(context.now_ms) && context.planner.neighbour_count > 1;
         // A neighbour may send only one frame in each slot.
         let timeout_ms = OVERHEARD_MS.max(OVERHEARD_SLOT_COUNT * context.timing.slot_ms);
-        let is_plausible = |unit: UnitId| match is_noisy {
+        let is_plausible = |unit: UnitId| match has_junk_frames {
             true => {
                 topology.candidates.contains(unit.to_index())
                     && topology.is_linked(own_index, unit.to_index())
@@ -155,13 +162,15 @@ impl Surveyor {
             || joined_ms >= ROUND_MS && fresh.count() * 10 >= overheard.len() * 7;
         if !is_complete {
             let is_member = [round, round + 1].map(|round| {
-                joined_ms >= LISTEN_MS && is_interim_member(context, &overheard, round)
+                joined_ms >= LISTEN_MS
+                    && !has_joined_planned_mesh(context)
+                    && is_bootstrap_forwarder(context, &overheard, round)
             });
             context
                 .planner
                 .set_own_membership(|other| is_member[usize::from(other > round)]);
         } else if is_unlocated_drone(context, context.get_own_unit()) && is_crew_plan(context) {
-            let rivals = Vec::from_iter(
+            let unlocated_drones = Vec::from_iter(
                 overheard
                     .into_iter()
                     .filter(|unit| is_unlocated_drone(context, *unit)),
@@ -171,7 +180,7 @@ impl Surveyor {
                 let own_hash = compute_rendezvous_hash(round, own_index);
                 let is_earlier =
                     |unit: &&UnitId| compute_rendezvous_hash(round, unit.to_index()) < own_hash;
-                rivals.iter().filter(is_earlier).count() < UNLOCATED_MEMBER_COUNT
+                unlocated_drones.iter().filter(is_earlier).count() < UNLOCATED_MEMBER_COUNT
             });
         }
     }
@@ -191,7 +200,7 @@ impl Surveyor {
                 && context.get_slot_age_ms(head_slot) >= late_ages_ms.start
                 && context.is_credible(unit)
                 // One late unit may be deaf, which no forwarder helps.
-                && context.replica.ledger.iter_heads().any(|head| {
+                && context.iter_local_heads().any(|head| {
                     head.key.unit != unit && late_ages_ms.contains(&context.get_slot_age_ms(head.slot))
                 })
         };
@@ -228,14 +237,14 @@ impl Surveyor {
             (context.planner.topology.candidates.ones()).map(|index| UnitId(index as u16));
         absent.extend(candidates.filter(|unit| context.is_distrusted(*unit)));
         // A claim costs a liar nothing.
-        let claimants = (context.peers.iter())
+        let announced = (context.peers.iter())
             .filter(|peer| {
                 peer.claims_duty(round)
                     && !peer.claims_duty(round.saturating_sub(1))
                     && peer.push_audit.has_pushed()
             })
             .map(|peer| peer.unit);
-        context.planner.replace_members(round, &absent, claimants);
+        context.planner.replace_members(round, &absent, announced);
     }
 
     /// Returns the candidates in range that will not forward in this round: they have died, or their
@@ -251,7 +260,7 @@ impl Surveyor {
             let has_declined = |peer: &Peer| peer.knows_round(round) && !peer.claims_duty(round);
             // A blackout silences all units alike.
             is_calm(context)
-                && self.overheard_ms - self.get_current_frame_ms(*unit).max(self.silence_end_ms)
+                && context.overheard_ms - self.get_current_frame_ms(*unit).max(self.silence_end_ms)
                     > timeout_ms
                 || context.now_ms - context.joined_ms >= JOIN_MS
                     && planner.is_member(*unit, round)
@@ -278,11 +287,12 @@ impl Surveyor {
             let link = self.get_link(head.key.unit);
             // A node that broadcasts sends many frames, so that replays of a few would hide a missing link.
             let peer = context.peers.get(head.key.unit);
-            let is_stray = match peer.filter(|peer| context.now_ms - peer.heard_ms < ROUND_MS) {
+            let may_be_replay = match peer.filter(|peer| context.now_ms - peer.heard_ms < ROUND_MS)
+            {
                 Some(peer) => peer.is_stray(),
                 None => context.planner.is_planned(head.key.unit, round),
             };
-            link.is_newly_overheard &= !(is_calm && is_stray);
+            link.is_newly_overheard &= !(is_calm && may_be_replay);
             if std::mem::replace(&mut link.head_slot, head.slot) < head.slot {
                 link.count_run(context.now_ms, silent_count);
             }
@@ -292,33 +302,42 @@ impl Surveyor {
             unheard: self.list_unheard(context),
         };
         let survey = self.forced_survey.clone().unwrap_or(survey);
+        // Any checkpoint may publish this survey, so what it lacks must be reported again. A unit that
+        // is heard again stays until a survey has withdrawn it.
+        let mut reported_units = std::mem::take(&mut self.reported.unheard);
+        reported_units
+            .retain(|unit| survey.unheard.contains(unit) || !self.is_unheard(context, *unit));
+        self.reported.unheard = reported_units;
         // A unit that hears a drone leaves its range to crews for the next checkpoint.
         let has_grown = |(new, old): (&u8, u8)| *new >= old.saturating_add(URGENT_STEP_COUNT);
-        let is_news = survey
+        let has_changed = survey
             .range_codes
             .iter()
             .zip(self.reported.range_codes)
             .skip(usize::from(range_codes[1] > 0))
             .any(has_grown)
-            || survey
-                .unheard
-                .iter()
-                .any(|unit| !self.reported.unheard.contains(unit));
+            || survey.unheard != self.reported.unheard;
         let topology = &context.planner.topology;
         let is_unreliable = context.load.congestion > MAX_SLACK_CONGESTION
             || 4 * topology.candidates.count_ones(..) < 3 * topology.known.count_ones(..);
-        let is_repeated = self.is_report_doubtful
+        let is_repeated = self.may_report_be_lost
             && !is_unreliable
             && !survey.unheard.is_empty()
             && context.rng.random_bool(0.3);
         let is_urgent =
-            (is_news || is_repeated) && context.now_ms - self.reported_ms >= SURVEY_INTERVAL_MS;
+            (has_changed || is_repeated) && context.now_ms - self.reported_ms >= SURVEY_INTERVAL_MS;
         if is_urgent {
             tracing::debug!(?survey, "survey changed");
-            self.is_report_doubtful = is_unreliable;
+            self.may_report_be_lost = is_unreliable;
             (self.reported, self.reported_ms) = (survey.clone(), context.now_ms);
         }
-        context.replica.own_log.set_survey(survey, is_urgent);
+        // Only a global run brings the survey to the plans.
+        let is_pending =
+            context.now_ms - self.reported_ms < context.timing.get_far_delay_ms() * 3 / 2;
+        context
+            .replica
+            .own_log
+            .set_survey(survey, is_urgent || is_pending);
     }
 
     /// Call it once in each slot. Returns the ranges to crews and to drones.
@@ -353,7 +372,7 @@ impl Surveyor {
             *code = encode_range(distance_m).max(*code);
             self.first_signed_ms[kind].get_or_insert(context.now_ms);
         }
-        let is_noisy = context
+        let has_junk_frames = context
             .link
             .radio
             .was_overrun(context.now_ms, CONFIRMATION_MS)
@@ -372,13 +391,13 @@ impl Surveyor {
             context.get_uptime_ms() < STARTUP_MS && self.joined_codes[0].is_none();
         // Among few units one replayed name moves the estimate, and a range that is too short costs
         // only idle airtime. Long slots have too few signed frames.
-        let needs_signed_range = is_channel_prompt(context)
+        let needs_signed_range = is_channel_idle(context)
             && context.planner.topology.known.count_ones(..) < MIN_OVERHEARD_RANGE_UNIT_COUNT;
         let is_round_start = context.time.slot == context.timing.to_first_slot(context.get_round());
         [0, 1].map(|kind| {
             let signed_code = self.signed_codes[kind].into_iter().max().unwrap_or(0);
             if is_round_start
-                && !is_noisy
+                && !has_junk_frames
                 && let Some(range_m) = self.estimate_range_m(context, kind)
             {
                 self.overheard_codes[kind] =
@@ -430,12 +449,15 @@ impl Surveyor {
             .map(|(_, distance_m)| distance_m as f32)
     }
 
+    fn is_unheard(&self, context: &Context, unit: UnitId) -> bool {
+        (self.links.get(unit.to_index())).is_some_and(|link| link.is_unheard)
+            || context.is_distrusted(unit)
+    }
+
+    /// Returns the units to which a plan may rely on a link from this node, and that it does not hear.
     fn list_unheard(&self, context: &Context) -> Vec<UnitId> {
         let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
-        let is_unheard = |unit: &usize| {
-            self.links.get(*unit).is_some_and(|link| link.is_unheard)
-                || context.is_distrusted(UnitId(*unit as u16))
-        };
+        let is_unheard = |unit: &usize| self.is_unheard(context, UnitId(*unit as u16));
         let in_range = (topology.candidates.ones())
             .filter(|unit| *unit != own_index && topology.is_in_range(own_index, *unit, 1.0));
         let (drones, crews): (Vec<_>, Vec<_>) =
@@ -457,11 +479,21 @@ impl Surveyor {
         {
             relevant.extend(crews);
         }
-        let unheard = relevant
+        relevant.extend(list_bridge_targets(context));
+        let reported = self.reported.unheard.iter().map(|unit| unit.to_index());
+        relevant.extend(
+            reported.filter(|unit| topology.is_in_range(own_index, *unit, RETENTION_RANGE_RATIO)),
+        );
+        let mut units = Vec::new();
+        for unit in relevant
             .into_iter()
             .filter(is_unheard)
-            .take(MAX_UNHEARD_COUNT);
-        let mut units = Vec::from_iter(unheard.map(|unit| UnitId(unit as u16)));
+            .map(|unit| UnitId(unit as u16))
+        {
+            if units.len() < MAX_UNHEARD_COUNT && !units.contains(&unit) {
+                units.push(unit);
+            }
+        }
         units.sort_unstable();
         units
     }
@@ -474,9 +506,58 @@ impl Surveyor {
     }
 }
 
+/// Where no nominal link joins two parts of the plan, it tries longer ones. Returns the nearest units of
+/// the other parts. Without reports on those, the plan would keep the shortest link, which may not work.
+fn list_bridge_targets(context: &Context) -> Vec<usize> {
+    let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
+    if !topology.known.contains(own_index) {
+        return Vec::new();
+    }
+    let graph = Graph::new(topology);
+    let members = context
+        .planner
+        .iter_members(context.get_round() + 1)
+        .map(UnitId::to_index);
+    let members = graph.collect_units(members.filter(|unit| topology.known[*unit]));
+    let own_part = graph.find_covered(&graph.find_component(own_index, &members));
+    let is_target = |unit: &usize| topology.is_in_range(own_index, *unit, MAX_BRIDGE_RATIO);
+    let mut targets = Vec::from_iter(topology.candidates.difference(&own_part).filter(is_target));
+    targets.sort_by_key(|unit| {
+        topology
+            .get_distance_m(own_index, *unit)
+            .map(|metres| metres as u32)
+    });
+    targets.truncate(MAX_BRIDGE_TARGET_COUNT);
+    targets
+}
+
+pub fn build_link_model(context: &Context) -> LinkModel {
+    let blocked = (0..).map(UnitId).zip(&context.planner.topology.blocked);
+    let links = blocked.flat_map(|(unit, others)| others.iter().map(move |other| [unit, *other]));
+    let mut blocked_links = Vec::from_iter(links.filter(|[first, second]| first < second));
+    blocked_links.sort_unstable();
+    blocked_links.dedup();
+    LinkModel {
+        ranges_m: (context.planner.surveyed_codes)
+            .map(|code| (code > 0).then(|| decode_max_range(code))),
+        blocked_links,
+        fading_loss: context.peers.get_unsensed_loss(),
+        radio: context.link.radio.profile,
+        slot_ms: context.timing.slot_ms as u32,
+    }
+}
+
+/// Returns whether the node hears lasting members of a surveyed plan, which need no help from a new drone.
+fn has_joined_planned_mesh(context: &Context) -> bool {
+    let members = context.peers.iter().filter(|peer| {
+        get_kind_index(context, peer.unit) == 1 && peer.was_on_duty() && !peer.is_suspect()
+    });
+    context.planner.peer_codes[2].is_some() && members.count() >= MIN_ESTABLISHED_MEMBER_COUNT
+}
+
 /// Until they have a picture, the drones that are first by rendezvous hash forward. Each heard member
 /// that is not among those stands for several, so that a drone that joins a working mesh does not.
-fn is_interim_member(context: &Context, overheard: &[UnitId], round: u64) -> bool {
+fn is_bootstrap_forwarder(context: &Context, overheard: &[UnitId], round: u64) -> bool {
     let is_drone = |unit: UnitId| get_kind_index(context, unit) == 1;
     let count_earlier = |unit: UnitId, round: u64| {
         let hash = compute_rendezvous_hash(round, unit.to_index());
@@ -553,12 +634,12 @@ pub fn may_use_spare_airtime(context: &Context) -> bool {
 }
 
 /// Returns whether each neighbour sends several frames a second, which do not wait for the air.
-fn is_channel_prompt(context: &Context) -> bool {
+fn is_channel_idle(context: &Context) -> bool {
     context.load.idle_share > 0.0 && !context.timing.has_long_slots()
 }
 
 fn get_kind_index(context: &Context, unit: UnitId) -> usize {
-    usize::from(context.replica.directory.get_trusted_kind(unit) == Some(UnitKind::Drone))
+    usize::from(context.replica.directory.is_long_range(unit))
 }
 
 /// Returns the kind and the distance of a trusted unit with a live fix.
@@ -575,5 +656,5 @@ fn locate_unit(context: &Context, unit: UnitId) -> Option<(usize, f32)> {
         .own_log
         .get_fix()?
         .compute_distance_m(&entry.report.fix?);
-    Some((usize::from(kind == UnitKind::Drone), distance_m as f32))
+    Some((usize::from(kind.is_long_range()), distance_m as f32))
 }

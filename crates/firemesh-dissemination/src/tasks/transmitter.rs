@@ -5,6 +5,7 @@ use firemesh_link::budget::Budget;
 use firemesh_link::frame::Stamp;
 use firemesh_link::precedence::Precedence;
 use firemesh_link::radio::Ticket;
+use firemesh_link::receipts::RECEIPT_BYTES;
 use firemesh_link::token_chain::TokenChain;
 use firemesh_log::decode_bundle_header;
 use firemesh_replica::Output;
@@ -16,6 +17,9 @@ use crate::context::Context;
 use crate::parameters::*;
 use crate::state::outbox::Outgoing;
 use crate::tasks::acknowledger::choose_acknowledgers;
+use crate::tasks::collector::Collector;
+use crate::tasks::early_copies::EarlyCopies;
+use crate::tasks::feedback::{Feedback, needs_probes, take_receipts};
 use crate::tasks::surveyor::Surveyor;
 use crate::tasks::tagger::Tagger;
 use crate::wire::broadcast::{
@@ -48,6 +52,10 @@ pub struct Transmitter {
     /// When a record was last sent, or none waited.
     record_wait_start_ms: Ms,
     digest_due_ms: Ms,
+    feedback: Feedback,
+    early_copies: EarlyCopies,
+    /// When the last signed broadcast was sent.
+    signed_ms: Ms,
     tagger: Tagger,
     /// When the first broadcast after a pause was sent.
     resumed_ms: Ms,
@@ -58,6 +66,15 @@ enum Payload {
     Items(Vec<Outgoing>),
     /// The index of the generation, and the number of symbols.
     Parity(usize, usize),
+}
+
+/// What is due for the next frame.
+struct Frame {
+    payload: Option<Payload>,
+    polls: Vec<Poll>,
+    /// The bytes that the polls leave.
+    room: usize,
+    is_digest_due: bool,
 }
 
 /// Selects the queued items that a data frame may carry.
@@ -82,6 +99,9 @@ impl Default for Transmitter {
             reserved_record_ms: NEVER,
             record_wait_start_ms: NEVER,
             digest_due_ms: NEVER,
+            feedback: Feedback::default(),
+            early_copies: EarlyCopies::default(),
+            signed_ms: NEVER,
             tagger: Tagger::default(),
             resumed_ms: NEVER,
         }
@@ -89,25 +109,16 @@ impl Default for Transmitter {
 }
 
 impl Transmitter {
-    pub fn send_poll(&mut self, context: &mut Context, poll: &Poll) {
-        let frame = poll.encode(context.get_own_unit(), self.take_stamp(context));
-        context.transmit(frame, FrameType::Poll, Ticket::None);
-    }
-
     pub fn handle_outcome(&mut self, context: &mut Context, sequence: u16, is_clear: bool) {
         let age = u32::from(self.sequence.wrapping_sub(sequence));
         if age < REPORT_COUNT {
             self.sensor_reports |= (if is_clear { 1 } else { 2 }) << (2 * age);
         }
-        context.outbox.set_outcome(
-            sequence,
-            is_clear,
-            context.peers.delivery_ratios,
-            RESIDUAL_LOSS
-                + PRESSURE_RESIDUAL_LOSS
-                    * context.load.get_pressure()
-                    * context.peers.delivery_ratios[1],
-        );
+        let ratios = context.peers.delivery_ratios;
+        // A missing receipt is better evidence than a silent dwell.
+        let pressure = context.load.get_pressure() * f64::from(context.link.radio.has_sensor());
+        let residual_loss = RESIDUAL_LOSS + PRESSURE_RESIDUAL_LOSS * pressure * ratios[1];
+        (context.outbox).set_outcome(sequence, is_clear, ratios, residual_loss);
     }
 
     /// The members change each round, so the burst of the records' budget is shared with those heard.
@@ -120,7 +131,9 @@ impl Transmitter {
         }
     }
 
-    pub fn poll(&mut self, context: &mut Context, surveyor: &Surveyor) {
+    /// Sends at most one frame, with all that is due. The next waits until the radio has sent it, so
+    /// the frames of a full channel are few and long.
+    pub fn poll(&mut self, context: &mut Context, surveyor: &Surveyor, collector: &mut Collector) {
         if context.link.radio.get_queue_length() == 0 {
             self.precedence.observe_departure(
                 context.link.radio.departed_ms,
@@ -128,16 +141,29 @@ impl Transmitter {
                 context.load.get_peak_congestion() > 1.0,
             );
         }
-        let is_advertising = context.is_advertising();
-        if !context.link.may_send_positions(&context.replica) {
+        // The radio's report of a departure wakes the node.
+        if !context.link.may_send_positions(&context.replica)
+            || context.link.radio.get_queue_length() > 0
+        {
             return;
         }
-        if !is_advertising
+        let (is_poll_due, is_advertising) =
+            (collector.is_poll_due(context), context.is_advertising());
+        if !is_poll_due
+            && !is_advertising
             && context.outbox.queue.is_empty()
             && context.outbox.generations.is_empty()
         {
             return;
         }
+        let is_radio_free = context.is_due(context.link.radio.backlog.get_empty_ms());
+        // A poll that waited for the data before it would delay the repeats of many origins.
+        let is_poll_urgent = context.is_saturated()
+            || context.is_drone() && context.load.get_queue_persistence() < 1.0;
+        if !(is_radio_free || is_poll_due && is_poll_urgent) {
+            return;
+        }
+        self.early_copies.queue_copies(context);
         let max_symbol_count = context.load.get_coded_payload() / SYMBOL_BYTES;
         context
             .outbox
@@ -147,32 +173,44 @@ impl Transmitter {
         } else {
             self.precedence.frame_ms
         };
-        // The radio's report of a departure wakes the node.
-        if context.link.radio.get_queue_length() > 0
-            || self.precedence.is_contended
-                && context.link.radio.has_sensor()
-                && context.get_receipt_wait_ms() == 0
-                && context.link.radio.has_pending_frames()
-            || !context.is_due(
-                self.next_frame_ms
-                    .max(yield_ms)
-                    .max(context.link.radio.backlog.get_ready_ms()),
-            )
-        {
-            return;
-        }
+        let awaits_outcome = self.precedence.is_contended
+            && context.link.radio.has_sensor()
+            && context.get_receipt_wait_ms() == 0
+            && context.link.radio.has_pending_frames();
+        let may_send_data =
+            is_radio_free && !awaits_outcome && context.is_due(self.next_frame_ms.max(yield_ms));
         self.set_rates(context);
-        let payload = self.choose_payload(context);
-        // A digest that is nearly due saves a frame by joining the data.
-        let early_ms = if payload.is_some() {
+        let polls = match is_poll_due {
+            true => collector.take_polls(context, context.load.get_max_payload()),
+            false => Vec::new(),
+        };
+        let room =
+            context.load.get_max_payload() - polls.iter().map(Poll::measure_length).sum::<usize>();
+        let payload = may_send_data
+            .then(|| self.choose_payload(context, room))
+            .flatten();
+        let is_frame_due = payload.is_some() || !polls.is_empty() || self.feedback.is_due(context);
+        // A digest that is nearly due saves a frame by joining another.
+        let early_ms = if is_frame_due {
             get_digest_interval_ms(context) / 3
         } else {
             0
         };
-        let is_digest_due = is_advertising && context.is_due(self.digest_due_ms - early_ms);
-        if payload.is_some() || is_digest_due {
-            self.send_broadcast(context, surveyor, payload, is_digest_due);
-            context.is_due(self.next_frame_ms);
+        let is_digest_due =
+            is_advertising && may_send_data && context.is_due(self.digest_due_ms - early_ms);
+        if is_frame_due || is_digest_due {
+            self.send_broadcast(
+                context,
+                surveyor,
+                collector,
+                Frame {
+                    payload,
+                    polls,
+                    room,
+                    is_digest_due,
+                },
+            );
+            context.is_due(self.next_frame_ms.max(context.now_ms + 1));
         }
     }
 
@@ -180,7 +218,7 @@ impl Transmitter {
         // Records are the members' job, and give way to bundles.
         let record_share = RECORD_SHARE
             / (1.0 + context.load.congestion.powi(2))
-            / if context.is_member() || !context.outbox.perimeter.fragments.is_empty() {
+            / if context.is_member() {
                 1.0
             } else {
                 CLASS_COUNT as f64
@@ -206,7 +244,7 @@ impl Transmitter {
         }
     }
 
-    fn choose_payload(&mut self, context: &mut Context) -> Option<Payload> {
+    fn choose_payload(&mut self, context: &mut Context, room: usize) -> Option<Payload> {
         let has_push_balance = self.push_budget.has_balance(context.time.now);
         context.push_fill_fraction = self.push_budget.get_fill_fraction();
         // No other node can send this node's own bundles.
@@ -257,7 +295,7 @@ impl Transmitter {
             ),
         ];
         let payload = order.into_iter().find_map(|(class, is_allowed)| {
-            is_allowed.then(|| self.take_payload(context, class))?
+            is_allowed.then(|| self.take_payload(context, class, room))?
         });
         if payload.is_none()
             && (!context.outbox.queue.is_empty() || !has_push_balance || !has_record_balance)
@@ -267,7 +305,7 @@ impl Transmitter {
         payload
     }
 
-    fn take_payload(&self, context: &mut Context, class: Class) -> Option<Payload> {
+    fn take_payload(&self, context: &mut Context, class: Class, room: usize) -> Option<Payload> {
         let is_live = class == Class::Bundles;
         let (ratios, max_count) = (
             context.peers.delivery_ratios,
@@ -302,27 +340,31 @@ impl Transmitter {
 
         let is_selected =
             |item: &Outgoing| item.rank <= max_rank && (class != Class::Proofs || item.is_proof());
-        let first = (context.outbox.queue.iter())
-            .find(|item| item.generation.is_live == is_live && is_selected(item));
-        if let Some(generation) = first
-            .filter(|_| !is_parity_first)
-            .map(|item| item.generation)
-        {
+        if !is_parity_first {
             let limit = match context.peers.get_unsensed_loss() < CODED_LOSS {
-                true => context.load.get_max_payload(),
-                false => context.load.get_coded_payload() * 3 / 2,
+                true => room,
+                false => room.min(context.load.get_coded_payload() * 3 / 2),
             };
-            let mut length = 0;
-            let is_taken = |item: &mut Outgoing| {
-                let fits = length == 0
-                    || length + item.bytes.len() + 2 <= limit.min(context.load.get_max_payload());
-                let is_taken = fits && item.generation == generation && is_selected(item);
-                length += if is_taken { item.bytes.len() + 2 } else { 0 };
-                is_taken
-            };
-            return Some(Payload::Items(
-                context.outbox.queue.extract_if(.., is_taken).collect(),
-            ));
+            let overdue_expiry_ms = context.now_ms + LIVE_MS - context.load.get_deadline_age_ms();
+            let (mut length, mut items) = (0, Vec::new());
+            // A bundle that is late anyway must not make another late.
+            for is_overdue in [false, true] {
+                let is_taken = |item: &mut Outgoing| {
+                    let is_taken = item.generation.is_live == is_live
+                        && (is_live && item.expiry_ms < overdue_expiry_ms) == is_overdue
+                        && (length + item.bytes.len() + 2 <= limit
+                            || length == 0
+                                && (item.bytes.len() < room
+                                    || room == context.load.get_max_payload()))
+                        && is_selected(item);
+                    length += if is_taken { item.bytes.len() + 2 } else { 0 };
+                    is_taken
+                };
+                items.extend(context.outbox.queue.extract_if(.., is_taken));
+            }
+            if !items.is_empty() {
+                return Some(Payload::Items(items));
+            }
         }
         let (_, _, index, count) = parity.filter(|(due_ms, ..)| context.is_due(*due_ms))?;
         Some(Payload::Parity(index, count))
@@ -332,21 +374,25 @@ impl Transmitter {
         &mut self,
         context: &mut Context,
         surveyor: &Surveyor,
-        payload: Option<Payload>,
-        is_digest_due: bool,
+        collector: &mut Collector,
+        Frame {
+            payload,
+            mut polls,
+            mut room,
+            is_digest_due,
+        }: Frame,
     ) {
         let sensor_reports = self.sensor_reports;
         let (stamp, now_ms) = (self.take_stamp(context), context.now_ms);
         let (mut items, mut parity) = (Vec::new(), None);
-        let mut room = context.load.get_max_payload();
         // A listener that forged frames have misled asks for a repair, which it must be able to verify.
         let is_first_push = match &payload {
             Some(Payload::Items(outgoing)) => outgoing.iter().all(|item| !item.sends.is_requested),
             Some(Payload::Parity(index, _)) => !context.outbox.generations[*index].has_repair(),
-            None => false,
+            None => true,
         };
         let is_live = match payload {
-            Some(Payload::Items(outgoing)) => {
+            Some(Payload::Items(mut outgoing)) => {
                 items.extend(outgoing.iter().map(|item| item.bytes.clone()));
                 room = room.saturating_sub(items.iter().map(|item| item.len() + 2).sum());
                 items
@@ -359,26 +405,25 @@ impl Transmitter {
                         kind = item.bytes[0],
                         length = item.bytes.len(),
                         item.rank,
+                        is_local = context.list_local_ids().contains(&item.id),
+                        item.sends.is_requested,
+                        is_live,
                         item.sends.repeat_count,
                         is_on_duty = context.planner.is_on_duty(item.generation.slot),
                         age_ms = LIVE_MS - item.expiry_ms + now_ms,
                         "item sent"
                     );
                 }
-                let max_copy_count = if context.link.radio.has_sensor()
-                    || context.peers.delivery_ratios[1] > REPEAT_THRESHOLD
+                outgoing.sort_by_key(|item| item.generation);
+                for items in
+                    outgoing.chunk_by(|first, second| first.generation == second.generation)
                 {
-                    1
-                } else {
-                    MAX_BLIND_COPY_COUNT
-                };
-                context
-                    .outbox
-                    .count_plain(now_ms, stamp.sequence, outgoing, max_copy_count);
+                    (context.outbox).count_plain(now_ms, stamp.sequence, items.to_vec());
+                }
                 Some(is_live)
             }
             Some(Payload::Parity(index, count)) => {
-                let made = parity.insert(make_parity(context, index, count, stamp.sequence));
+                let made = parity.insert(make_parity(context, index, count, stamp.sequence, room));
                 room = room.saturating_sub(
                     made.symbols.len() + Parity::estimate_window_length(made.window.len()),
                 );
@@ -392,18 +437,12 @@ impl Transmitter {
             }
             None => None,
         };
-        let mut receipts = context.link.radio.list_receipts(
-            now_ms,
-            context.peers.delay_ms + 3 * context.load.get_frame_ms(),
-        );
-        let is_useful = !context.link.radio.has_sensor()
-            || context.peers.delivery_ratios[1] > MIN_RECEIPT_RATIO / 2.0;
-        receipts.drain(
-            ..receipts
-                .len()
-                .saturating_sub(if is_useful { room / 2 } else { 0 }),
-        );
-        room -= size_of_val(&receipts[..]);
+        if polls.is_empty() {
+            polls = collector.take_polls(context, room);
+            room -= polls.iter().map(Poll::measure_length).sum::<usize>();
+        }
+        let receipts = take_receipts(context, room / RECEIPT_BYTES);
+        room -= receipts.len() * RECEIPT_BYTES;
         let digest = is_digest_due
             .then(|| make_digest(context, room))
             .filter(|digest| digest.estimate_length() <= room);
@@ -415,10 +454,15 @@ impl Transmitter {
                     .rng
                     .random_range(interval_ms * 3 / 4..interval_ms * 5 / 4);
         }
-        if now_ms - context.advertised_ms > ROUND_MS {
+        if now_ms - self.signed_ms > ROUND_MS {
             self.resumed_ms = now_ms;
         }
-        let tags = self.tagger.make_tags(context, stamp, room, self.resumed_ms);
+        // Polls and receipts are frequent and short, and a token admits them.
+        let is_feedback_only = is_live.is_none() && digest.is_none();
+        let tags = match is_feedback_only && now_ms - self.resumed_ms >= ANCHOR_MS {
+            true => ReceiverTags::EMPTY.to_vec(),
+            false => self.tagger.make_tags(context, stamp, room, self.resumed_ms),
+        };
         let next_round = context.get_round() + 1;
         let is_member = |age: &u8| {
             context.planner.is_member(
@@ -428,18 +472,21 @@ impl Transmitter {
         };
         let broadcast = Broadcast {
             time_ms: context.time.unix_ms,
+            uptime_ms: now_ms as u16,
             time_source: context
                 .replica
                 .clock
                 .get_advertised_time_source(context.time.now),
             duty_mask: (0..4).filter(is_member).map(|age| 1 << age).sum(),
-            cadence: context.load.proposed_cadence as u8,
+            cadence: context.load.encode_proposal(),
             is_busy: context.outbox.has_work_before(
                 Ms::MAX,
                 context.peers.delivery_ratios,
                 context.load.get_coded_payload() / SYMBOL_BYTES,
             ),
             receipts,
+            is_probe: needs_probes(context),
+            polls,
             acknowledgers: is_live.and_then(|_| choose_acknowledgers(context, surveyor)),
             is_flooded: context.link.radio.is_flooded(now_ms),
             sensor_reports,
@@ -449,20 +496,33 @@ impl Transmitter {
         };
         // The window of the last parity tells the listeners what they lack.
         let needs_signature = !is_first_push
-            // An IP radio's queue is estimated from the times in signed frames.
-|| !context.link.radio.profile.has_send_reports || is_live != Some(true)
+            // A receipt shows that the listeners have a token.
+            || !context.link.radio.has_sensor() && context.link.radio.receipt_ms <= self.resumed_ms
+            || is_live == Some(false)
             || broadcast.digest.is_some()
             || broadcast.parity.is_some() && !broadcast.is_busy
             || tags != ReceiverTags::EMPTY
             || now_ms - self.resumed_ms < ANCHOR_MS
-            || context.link.radio.is_overrun(now_ms)
-            || context.link.radio.flood_claims_ms.len() >= MIN_FLOOD_CLAIM_COUNT;
+            || !is_feedback_only
+                && (context.link.radio.is_overrun(now_ms)
+                    || context.link.radio.flood_claims_ms.len() >= MIN_FLOOD_CLAIM_COUNT);
         let frame = match needs_signature {
             true => broadcast.encode(&context.replica.identity, stamp, &tags),
             false => broadcast.encode_unsigned(context.get_own_unit(), stamp),
         };
         self.charge_frame(context, frame.len(), is_live);
-        context.advertised_ms = now_ms;
+        (context.link.radio).add_sent_frame(
+            now_ms,
+            stamp.sequence,
+            context.load.get_airtime_ms(frame.len()),
+        );
+        if needs_signature {
+            self.signed_ms = now_ms;
+        }
+        if is_live.is_some() || broadcast.digest.is_some() {
+            context.advertised_ms = now_ms;
+        }
+        self.feedback.count_frame(is_live.is_some());
         if broadcast.acknowledgers.is_some() {
             context
                 .link
@@ -471,6 +531,7 @@ impl Transmitter {
         }
         let (frame_type, ticket) = match is_live {
             Some(_) => (FrameType::Relay, Ticket::Data(stamp.sequence)),
+            None if broadcast.digest.is_none() => (FrameType::Poll, Ticket::None),
             None => (FrameType::Digest, Ticket::None),
         };
         context.transmit(frame, frame_type, ticket);
@@ -495,12 +556,13 @@ impl Transmitter {
             self.reserved_record_ms = context.now_ms
                 + (1000.0 * cost / load.get_member_rate(RESERVED_RECORD_SHARE)) as Ms;
         }
+        if is_live.is_none() {
+            return;
+        }
         let interval_ms = if !context.link.radio.profile.has_send_reports {
             // Nothing tells when the frame leaves, so the node waits for its turn among the members.
             let turn_ms = (1000.0 * cost / load.get_member_rate(PACING_SHARE)) as Ms;
-            turn_ms
-                .max(INDEPENDENT_INTERVAL_MS)
-                .max(context.get_queue_delay_ms())
+            turn_ms.max(INDEPENDENT_INTERVAL_MS)
         } else if context.peers.get_unsensed_loss() < CODED_LOSS {
             MIN_FRAME_INTERVAL_MS
         } else {
@@ -534,10 +596,20 @@ impl Transmitter {
 }
 
 fn get_digest_interval_ms(context: &Context) -> Ms {
-    context
-        .load
-        .get_digest_interval_ms(context.peers.count_heard(context.now_ms, ROUND_MS))
+    let interval_ms =
+        (context.load).get_digest_interval_ms(context.peers.count_heard(context.now_ms, ROUND_MS));
+    let stretch = match context.has_independent_loss() && !context.load.is_slow() {
+        true => CODED_DIGEST_STRETCH * context.load.get_pressure(),
+        false => 0.0,
+    };
+    (interval_ms as f64 * (1.0 + stretch)) as Ms
         + DIGEST_DELAY_COUNT * context.get_queue_delay_ms()
+        + DIGEST_LATENCY_COUNT * context.get_scarce_latency_ms()
+        + (if context.is_drone() {
+            0.0
+        } else {
+            CREW_DIGEST_STRETCH_MS
+        } * (1.0 / context.repair_clock.get_rate() - 1.0)) as Ms
 }
 
 fn make_parity(
@@ -545,13 +617,11 @@ fn make_parity(
     generation_index: usize,
     symbol_count: usize,
     seed: u16,
+    room: usize,
 ) -> Parity {
     let generation = &mut context.outbox.generations[generation_index];
     let window = generation.list_window();
-    let room = context
-        .load
-        .get_max_payload()
-        .saturating_sub(Parity::estimate_window_length(window.len()));
+    let room = room.saturating_sub(Parity::estimate_window_length(window.len()));
     let symbol_count = symbol_count.min(room / SYMBOL_BYTES).max(1);
     let mut parity = Parity {
         slot: generation.id.slot,
@@ -577,25 +647,16 @@ fn make_digest(context: &Context, room: usize) -> Digest {
         .rev()
         .filter(|(_, live)| context.may_relay || live.is_pushed);
     let max_count = MAX_DIGEST_ITEM_COUNT.min(room.max(context.load.get_max_payload()) / 8);
-    let cutoff = context.timing.get_silence_cutoff(context.time.slot);
     let listed = live
         .map(|(item, live)| (item.id, live.is_pushed))
         .take(max_count);
     let (queued, others): (Vec<_>, Vec<_>) =
         listed.partition(|(id, is_pushed)| *is_pushed && context.outbox.is_pending(*id));
-    let (head_count, silent_lag) = context.replica.summarize_heads(cutoff);
     Digest {
         queued_count: queued.len() as u8,
         items: [queued, others].concat(),
-        records: context.replica.records.get_digest(),
+        sync: context.replica.summarize_collections(context.time.slot),
         range_codes: context.planner.surveyed_codes,
-        urgent_counts: context.replica.records.get_urgent_counts(),
-        first_unknown_unit: context.replica.records.find_first_unknown_unit(),
-        head_count,
-        silent_lag,
-        certificate_checksum: context
-            .replica
-            .compute_certificate_checksum(context.time.slot),
     }
 }
 
@@ -615,6 +676,9 @@ fn report_old_bundle(context: &mut Context, item: &[u8]) {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use firemesh_log::Authority;
     use firemesh_replica::item::ItemId;
 
     use super::*;
@@ -631,7 +695,8 @@ mod tests {
     impl Member {
         fn new(delivery_ratios: [f64; 2], delay_ms: Ms) -> Self {
             let (mut context, _) = create_context(SLOT - 1);
-            (context.peers.delivery_ratios, context.peers.delay_ms) = (delivery_ratios, delay_ms);
+            (context.peers.delivery_ratios, context.peers.queue_delay_ms) =
+                (delivery_ratios, delay_ms);
             context.planner.forced_round = u64::MAX;
             let mut member = Self {
                 context,
@@ -662,10 +727,21 @@ mod tests {
         /// Returns whether the second bundle has been sent.
         fn send_frame(&mut self) -> bool {
             let context = &mut self.context;
+            let room = context.load.get_max_payload();
             self.transmitter.set_rates(context);
-            let payload = self.transmitter.choose_payload(context);
+            let payload = self.transmitter.choose_payload(context, room);
             assert!(payload.is_some());
-            (self.transmitter).send_broadcast(context, &Surveyor::default(), payload, false);
+            (self.transmitter).send_broadcast(
+                context,
+                &Surveyor::default(),
+                &mut Collector::new(Arc::new(Authority::new(&[1; 32], 500).build_roster())),
+                Frame {
+                    payload,
+                    polls: Vec::new(),
+                    room,
+                    is_digest_due: false,
+                },
+            );
             !context.outbox.is_queued(ITEM_ID)
         }
     }

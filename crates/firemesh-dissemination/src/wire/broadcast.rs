@@ -1,4 +1,4 @@
-//! A frame with any of a digest, items and parity.
+//! A frame with any of polls, receipts, a digest, items and parity.
 //!
 //! Its layout is the header, the stamp, the receiver tags, bit fields, the items' and the parity's
 //! bytes, and an Ed25519 signature of all that. Bundles authenticate themselves, so an unsigned form
@@ -9,23 +9,26 @@ use firemesh_link::frame::{
     FrameKind, HEADER_BYTES, Header, SIGNATURE_BYTES, SLOT_BITS, Stamp, compute_mac, expand_slot,
     expand_time,
 };
+use firemesh_link::receipts::Receipt;
 use firemesh_log::Identity;
 use firemesh_log::bits::{BitReader, BitWriter};
 use firemesh_replica::item::ItemId;
-use firemesh_sync::records::RecordDigest;
+use firemesh_sync::Summary;
 use firemesh_types::{Slot, UnitId, UnixMs};
 
 use crate::wire::parity::{MAX_WINDOW_ITEM_COUNT, Parity, SYMBOL_BYTES};
+use crate::wire::poll::Poll;
 
 /// The most that a frame takes besides its tags, digest, items and parity.
-pub const OVERHEAD_BYTES: usize = HEADER_BYTES + Stamp::BYTES + 1 + 13 + SIGNATURE_BYTES;
+pub const OVERHEAD_BYTES: usize = HEADER_BYTES + Stamp::BYTES + 1 + 16 + SIGNATURE_BYTES;
 pub const MAX_DIGEST_ITEM_COUNT: usize = 64;
 /// How many earlier frames `sensor_reports` covers.
 pub const REPORT_COUNT: u32 = 12;
 /// An item's length has this many bits.
 pub const LENGTH_BITS: u32 = 11;
 pub const MAX_ACKNOWLEDGER_COUNT: usize = 4;
-const RECEIPT_BITS: u32 = u16::BITS;
+const POLL_COUNT_BITS: u32 = 2;
+pub const MAX_POLL_COUNT: usize = (1 << POLL_COUNT_BITS) - 1;
 
 const TIME_HIGH_BITS: u32 = 27;
 /// In place of the length of the receiver tags' bitmap, which is always less.
@@ -40,6 +43,8 @@ pub fn is_unsigned(frame: &[u8]) -> bool {
 pub struct Broadcast<'a> {
     pub time_ms: UnixMs,
     pub time_source: TimeSource,
+    /// The low bits of the sender's monotonic time in milliseconds. No correction of a clock moves it, so it measures delays.
+    pub uptime_ms: u16,
     /// Bit `n` claims membership in the plan of `n` rounds before the next one.
     pub duty_mask: u8,
     /// The fixes per signature that the sender proposes, from 1 to 16.
@@ -52,8 +57,11 @@ pub struct Broadcast<'a> {
     /// Two bits for each earlier frame, newest lowest: 1 for data that the sender believes left in
     /// a clear dwell, 2 for data that it does not, and 0 for anything else.
     pub sensor_reports: u32,
-    /// From [`compute_receipt`], for the data frames that the sender has just heard.
-    pub receipts: Vec<u16>,
+    pub receipts: Vec<Receipt>,
+    /// True if the sender awaits receipts for its earlier frames.
+    pub is_probe: bool,
+    /// At most `MAX_POLL_COUNT`.
+    pub polls: Vec<Poll>,
     /// The low bytes of the units that are asked to acknowledge the frame, in their order.
     pub acknowledgers: Option<[u8; MAX_ACKNOWLEDGER_COUNT]>,
     pub digest: Option<Digest>,
@@ -67,20 +75,10 @@ pub struct Digest {
     pub items: Vec<(ItemId, bool)>,
     /// The first this many items, or their parity, are still to be sent.
     pub queued_count: u8,
-    pub records: RecordDigest,
-    /// The units with a head. The higher of two is ahead in at least one unit.
-    pub head_count: u16,
-    /// A weighted sum of the silent heads' ages. At equal counts, the lower is ahead likewise.
-    pub silent_lag: u64,
+    /// What the sender holds of the records and silent heads.
+    pub sync: Summary,
     /// The ranges of the sender's plans, for a node that has yet to receive most surveys.
     pub range_codes: [u8; 3],
-    /// The lowest unit of which the sender has no first certificate. `records.count` includes
-    /// the units before it.
-    pub first_unknown_unit: UnitId,
-    /// How many of the records are proofs, and how many retire a key. Each has a deadline.
-    pub urgent_counts: [u16; 2],
-    /// Of the first certificates' public keys, which `records` does not cover. The slot salts it.
-    pub certificate_checksum: u8,
 }
 
 /// One byte for each of some receivers, with which a frame passes a flood without a known token.
@@ -139,7 +137,7 @@ impl<'a> ReceiverTags<'a> {
 impl Digest {
     /// An upper bound.
     pub fn estimate_length(&self) -> usize {
-        37 + (self.items.len() * 33).div_ceil(8)
+        5 + self.sync.estimate_length() + (self.items.len() * 33).div_ceil(8)
     }
 
     fn write(&self, writer: &mut BitWriter) {
@@ -149,30 +147,10 @@ impl Digest {
             writer.write_flag(is_pushed);
         }
         writer.write_unsigned(0, self.queued_count.into());
-        // Both counts are usually equal to this one.
-        let prefix_count = self.first_unknown_unit.0;
-        writer.write_unsigned(10, prefix_count.into());
-        writer.write_signed(0, i64::from(self.head_count) - i64::from(prefix_count));
-        let records = self.records;
-        let other_count = records.count.saturating_sub(prefix_count.into());
-        for value in [
-            records.hop_key_epoch,
-            records.perimeter_version,
-            other_count,
-        ] {
-            writer.write_unsigned(0, value.into());
-        }
-        if other_count > 0 {
-            writer.write_bits(u32::BITS, records.checksum.into());
-        }
-        writer.write_unsigned(8, self.silent_lag);
+        self.sync.write(writer);
         for code in self.range_codes {
             writer.write_bits(u8::BITS, code.into());
         }
-        for count in self.urgent_counts {
-            writer.write_unsigned(0, count.into());
-        }
-        writer.write_bits(u8::BITS, self.certificate_checksum.into());
     }
 
     fn read(reader: &mut BitReader) -> Option<Self> {
@@ -186,44 +164,25 @@ impl Digest {
         };
         let items = (0..count).map(read_item).collect::<Option<_>>()?;
         let queued_count = reader.read_unsigned(0)?.try_into().ok()?;
-        let prefix_count = u16::try_from(reader.read_unsigned(10)?).ok()?;
-        let head_count = reader.read_signed(0)?.checked_add(prefix_count.into())?;
-        let mut read_value = || u32::try_from(reader.read_unsigned(0)?).ok();
-        let (hop_key_epoch, perimeter_version, other_count) =
-            (read_value()?, read_value()?, read_value()?);
-        let checksum = if other_count > 0 {
-            reader.read_bits(u32::BITS)? as u32
-        } else {
-            0
-        };
         Some(Self {
             items,
             queued_count,
-            records: RecordDigest {
-                hop_key_epoch,
-                perimeter_version,
-                count: other_count.checked_add(prefix_count.into())?,
-                checksum,
-            },
-            head_count: head_count.try_into().ok()?,
-            silent_lag: reader.read_unsigned(8)?,
+            sync: Summary::read(reader)?,
             range_codes: [
                 reader.read_bits(u8::BITS)?,
                 reader.read_bits(u8::BITS)?,
                 reader.read_bits(u8::BITS)?,
             ]
             .map(|code| code as u8),
-            first_unknown_unit: UnitId(prefix_count),
-            urgent_counts: [
-                reader.read_unsigned(0)?.try_into().ok()?,
-                reader.read_unsigned(0)?.try_into().ok()?,
-            ],
-            certificate_checksum: reader.read_bits(u8::BITS)? as u8,
         })
     }
 }
 
 impl<'a> Broadcast<'a> {
+    pub fn has_data(&self) -> bool {
+        !self.items.is_empty() || self.parity.is_some()
+    }
+
     /// Returns the frame without its signature. `receiver_tags` is from [`ReceiverTags::encode`].
     pub fn encode_message(&self, sender: UnitId, stamp: Stamp, receiver_tags: &[u8]) -> Vec<u8> {
         let kind = FrameKind::Broadcast;
@@ -241,7 +200,7 @@ impl<'a> Broadcast<'a> {
         self.append_data(frame, writer)
     }
 
-    /// Returns a frame with the data and the receipts alone.
+    /// Returns a frame with the data, the polls and the receipts alone.
     pub fn encode_unsigned(&self, sender: UnitId, stamp: Stamp) -> Vec<u8> {
         let kind = FrameKind::Broadcast;
         let mut frame = Header { kind, sender }.encode().to_vec();
@@ -251,11 +210,12 @@ impl<'a> Broadcast<'a> {
     }
 
     fn append_data(&self, mut frame: Vec<u8>, mut writer: BitWriter) -> Vec<u8> {
+        writer.write_bits(u16::BITS, self.uptime_ms.into());
         writer.write_flag(self.is_busy);
-        writer.write_bits(4, self.receipts.len() as u64);
-        for &receipt in &self.receipts {
-            writer.write_bits(RECEIPT_BITS, receipt.into());
-        }
+        Receipt::write_list(&mut writer, &self.receipts);
+        writer.write_flag(self.is_probe);
+        writer.write_bits(POLL_COUNT_BITS, self.polls.len() as u64);
+        self.polls.iter().for_each(|poll| poll.write(&mut writer));
         writer.write_optional(self.acknowledgers.as_ref(), |writer, bytes| {
             writer.write_bits(u32::BITS, u32::from_be_bytes(*bytes).into())
         });
@@ -326,9 +286,12 @@ impl<'a> Broadcast<'a> {
         current_slot: Slot,
     ) -> Option<Self> {
         let mut broadcast = Self {
+            uptime_ms: reader.read_bits(u16::BITS)? as u16,
             is_busy: reader.read_flag()?,
-            receipts: (0..reader.read_bits(4)?)
-                .map(|_| Some(reader.read_bits(RECEIPT_BITS)? as u16))
+            receipts: Receipt::read_list(&mut reader)?,
+            is_probe: reader.read_flag()?,
+            polls: (0..reader.read_bits(POLL_COUNT_BITS)?)
+                .map(|_| Poll::read(&mut reader, current_slot))
                 .collect::<Option<_>>()?,
             acknowledgers: reader.read_optional(|reader| {
                 Some((reader.read_bits(u32::BITS)? as u32).to_be_bytes())

@@ -1,16 +1,14 @@
 //! The unit of dissemination. An item fits one frame, and is named by a hash of its bytes.
 
-use firemesh_link::frame::{SIGNATURE_BYTES, compute_mac};
-use firemesh_log::bits::{BitReader, BitWriter};
+use firemesh_link::frame::SIGNATURE_BYTES;
 use firemesh_log::{Certificate, Identity};
 use firemesh_replica::item::{BUNDLE, ItemId};
 use firemesh_sync::records::compute_record_id;
-use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
+pub use firemesh_sync::{Fragment, encode_fragments};
+use firemesh_types::{Slot, UnitId};
 
 /// What a notice adds to its content.
 pub const NOTICE_OVERHEAD_BYTES: usize = 11 + SIGNATURE_BYTES;
-const FRAGMENT_OVERHEAD_BYTES: usize = 7;
-const FINGERPRINT_BITS: u32 = 12;
 
 const RECORD: u8 = 1;
 const PROOF: u8 = 2;
@@ -21,17 +19,6 @@ pub enum Item<'a> {
     Bundle(&'a [u8]),
     Fragment(Fragment<'a>),
     Notice(Notice<'a>),
-}
-
-/// A part of an encoded record or proof, or of a silent head that exceeds a frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Fragment<'a> {
-    pub is_proof: bool,
-    /// Of the whole.
-    pub checksum: u32,
-    pub index: u8,
-    pub count: u8,
-    pub data: &'a [u8],
 }
 
 /// A step in the search for forks, which its author signs so that it can be rate-limited.
@@ -46,30 +33,23 @@ pub struct Notice<'a> {
 }
 
 /// What a notice's content is. The value is the item's first byte.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::FromRepr)]
 #[repr(u8)]
 pub enum NoticeKind {
-    /// [`Tips`].
-    Tips = 3,
-    /// An encoded bundle that contradicts a tip.
+    /// Short hashes of runs.
+    Fingerprints = 3,
+    /// An encoded bundle that may conflict with another.
     Evidence,
-    /// [`super::coverage::Coverage`].
-    Coverage,
-    /// The same, but not urgent. It is spaced apart, so that neither kind delays the other.
-    BackgroundCoverage,
-    /// [`super::inventory::Inventory`].
+    /// An inventory of slots in which the author lacked units that have now returned.
+    GapInventory,
+    /// Fingerprints that are not urgent. They are spaced apart, so that neither kind delays the other.
+    BackgroundFingerprints,
+    /// What the author holds in a range of slots.
     Inventory,
     /// The uptime in milliseconds of an author whose receiver has never given it the time.
     NoTime,
-}
-
-/// Fingerprints of the last updates of some runs.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Tips {
-    /// Chosen after the updates were signed, so that no signer can aim at a collision.
-    pub salt: u32,
-    /// In increasing order of units.
-    pub tips: Vec<(KeyId, Slot, u16)>,
+    /// Evidence that another node has published already, but perhaps only to this one.
+    BackgroundEvidence,
 }
 
 /// The lowest bit is set for a notice, so that a listener knows the kind before it asks.
@@ -80,28 +60,6 @@ pub fn compute_item_id(bytes: &[u8]) -> ItemId {
 
 pub fn is_notice_id(id: ItemId) -> bool {
     id & 1 == 1
-}
-
-/// Returns the items that carry `bytes`, each of at most `max_length` bytes.
-pub fn encode_fragments(is_proof: bool, bytes: &[u8], max_length: usize) -> Vec<Vec<u8>> {
-    let count = bytes
-        .len()
-        .div_ceil(max_length - FRAGMENT_OVERHEAD_BYTES)
-        .max(1);
-    let (kind, checksum) = (
-        [RECORD, PROOF][usize::from(is_proof)],
-        compute_item_id(bytes),
-    );
-    (bytes.chunks(bytes.len().div_ceil(count).max(1)).enumerate())
-        .map(|(index, data)| {
-            [
-                &[kind, index as u8, count as u8][..],
-                &checksum.to_be_bytes(),
-                data,
-            ]
-            .concat()
-        })
-        .collect()
 }
 
 pub fn encode_notice(identity: &Identity, slot: Slot, kind: NoticeKind, content: &[u8]) -> Vec<u8> {
@@ -119,17 +77,7 @@ impl<'a> Item<'a> {
         let (&kind, body) = bytes.split_first()?;
         match kind {
             BUNDLE => Some(Self::Bundle(body)),
-            RECORD | PROOF => {
-                let (&[index, count], body) = body.split_first_chunk()?;
-                let (checksum, data) = body.split_first_chunk()?;
-                (index < count).then_some(Self::Fragment(Fragment {
-                    is_proof: kind == PROOF,
-                    checksum: u32::from_be_bytes(*checksum),
-                    index,
-                    count,
-                    data,
-                }))
-            }
+            RECORD | PROOF => Fragment::decode(bytes).map(Self::Fragment),
             _ => {
                 let (message, signature) = bytes.split_last_chunk()?;
                 let (author, body) = message.get(1..)?.split_first_chunk()?;
@@ -150,52 +98,5 @@ impl<'a> Item<'a> {
 impl Notice<'_> {
     pub fn is_signed_by(&self, certificate: &Certificate) -> bool {
         certificate.verify_frame(self.message, self.signature)
-    }
-}
-
-impl Tips {
-    pub const MEAN_TIP_BYTES: usize = 2;
-
-    /// `hash_suffixes` is from [`firemesh_log::Run::combine_hash_suffixes`].
-    pub fn compute_fingerprint(salt: u32, hash: &UpdateHash, hash_suffixes: u128) -> u16 {
-        let [high, low, ..] = compute_mac(hash, salt.into(), &hash_suffixes.to_le_bytes());
-        u16::from_be_bytes([high, low]) >> (u16::BITS - FINGERPRINT_BITS)
-    }
-
-    pub fn encode(&self) -> Vec<u8> {
-        let mut writer = BitWriter::default();
-        writer.write_bits(u32::BITS, self.salt.into());
-        writer.write_unsigned(3, self.tips.len() as u64);
-        let (mut previous_unit, mut previous_slot) = (0, 0);
-        for &(key, slot, fingerprint) in &self.tips {
-            writer.write_unsigned(1, (key.unit.0 - previous_unit).into());
-            writer.write_unsigned(0, key.epoch.into());
-            writer.write_signed(0, slot as i64 - previous_slot);
-            writer.write_bits(FINGERPRINT_BITS, fingerprint.into());
-            (previous_unit, previous_slot) = (key.unit.0, slot as i64);
-        }
-        writer.finish()
-    }
-
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let mut reader = BitReader::new(bytes);
-        let salt = reader.read_bits(u32::BITS)? as u32;
-        let (count, mut unit, mut slot) = (reader.read_unsigned(3)?, 0u16, 0 as Slot);
-        let read_tip = |_| {
-            unit = unit.checked_add(reader.read_unsigned(1)?.try_into().ok()?)?;
-            let epoch = reader.read_unsigned(0)?.try_into().ok()?;
-            slot = slot.checked_add_signed(reader.read_signed(0)?)?;
-            let fingerprint = reader.read_bits(FINGERPRINT_BITS)? as u16;
-            Some((
-                KeyId {
-                    unit: UnitId(unit),
-                    epoch,
-                },
-                slot,
-                fingerprint,
-            ))
-        };
-        let tips = (0..count).map(read_tip).collect::<Option<_>>()?;
-        Some(Self { salt, tips })
     }
 }

@@ -90,8 +90,10 @@ impl Director {
     }
 
     pub(super) fn switch_off_radio(&mut self, radio: usize) {
-        self.channel.switch_off(radio);
-        self.receive_queue.clear_radio(radio);
+        for radio in self.list_own_radios(radio) {
+            self.channel.switch_off(radio);
+            self.receive_queue.clear_radio(radio);
+        }
     }
 
     /// Returns each radio's airtime within the last [`BUSIEST_WINDOW`].

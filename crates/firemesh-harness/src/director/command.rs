@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use firemesh_channel::RadioSet;
-use firemesh_types::{FrameType, GnssEpoch, HopKey};
+use firemesh_check::record::BackhaulRole;
+use firemesh_types::{FrameType, GnssEpoch, HopKey, MessageBody};
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::DiskMode;
@@ -14,7 +15,7 @@ pub type FrameBatch = Arc<[Vec<u8>]>;
 /// A driver carries commands out in order.
 ///
 /// A radio's index is its node's `UnitId`. The indexes after the last node belong to thieves. A
-/// thief is started like a node, but its feed is not recorded.
+/// thief is started like a node, but its feed is not recorded. Second radios come last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// One frame from the air, or a batch of junk that uses no airtime.
@@ -55,8 +56,11 @@ pub enum NodeCommand {
     Gnss(GnssEpoch),
     /// An encoded `Record`.
     Record(Vec<u8>),
+    /// What the node's user asks it to sign.
+    SendMessage(MessageBody),
     /// An encoded `Identity`.
     Identity(Vec<u8>),
+    Datagram(Datagram),
     /// A message for the rogue wrapper.
     Harness(Vec<u8>),
 }
@@ -68,6 +72,48 @@ pub struct StartCommand {
     /// The encoded `Identity`. It is provisioning, so it survives every disk mode.
     pub identity: Vec<u8>,
     pub wall_clock_offset_ms: i64,
+    pub has_radio: bool,
+    pub second_radio: Option<SecondRadioSetup>,
+    pub backhaul: Option<BackhaulSetup>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SecondRadioSetup {
+    /// The index under which it sends and receives.
+    pub radio: usize,
+    /// As in the certificates.
+    pub net: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackhaulSetup {
+    pub role: BackhaulRole,
+    /// The nodes that it dials.
+    pub hubs: Vec<usize>,
+}
+
+/// The payload of a UDP datagram on the backhaul.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Datagram {
+    /// The dialer and the hub.
+    pub route: [usize; 2],
+    pub dialer_port: u16,
+    /// True if the hub has sent it.
+    pub is_reply: bool,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+impl Datagram {
+    /// Returns the sender and the receiver.
+    pub fn get_ends(&self) -> [usize; 2] {
+        let [dialer, hub] = self.route;
+        if self.is_reply {
+            [hub, dialer]
+        } else {
+            [dialer, hub]
+        }
+    }
 }
 
 /// The outputs of a protocol that concern the director.

@@ -10,7 +10,8 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::state::{Director, Partition, ProcessState, Step, to_unit};
-use super::{NodeCommand, StartCommand};
+use super::{NodeCommand, SecondRadioSetup, StartCommand};
+use crate::fleet::to_certified_net;
 use crate::rogue::ToRogue;
 use crate::scenario::{Action, DiskMode, Event, Selection};
 use crate::seed::derive_rng;
@@ -56,11 +57,23 @@ impl Director {
                 Action::Deafen => {
                     self.radios[node].deafen_count -= 1;
                     if self.radios[node].deafen_count == 0 {
-                        self.channel.set_deaf(node, false);
+                        for radio in self.list_own_radios(node) {
+                            self.channel.set_deaf(radio, false);
+                        }
                         self.record_truth(TruthEvent::ReceptionRestored { unit });
                     }
                 }
-                Action::Partition | Action::RotateKey | Action::Revoke => {}
+                Action::BackhaulOutage => {
+                    self.radios[node].backhaul_outage_count -= 1;
+                    if self.radios[node].backhaul_outage_count == 0 {
+                        self.record_truth(TruthEvent::BackhaulRestored { unit });
+                    }
+                }
+                Action::Partition
+                | Action::RotateKey
+                | Action::Revoke
+                | Action::Emergency
+                | Action::Order => {}
             }
         }
     }
@@ -174,9 +187,19 @@ impl Director {
                 Action::Deafen => {
                     self.radios[node].deafen_count += 1;
                     if self.radios[node].deafen_count == 1 {
-                        self.channel.set_deaf(node, true);
-                        self.receive_queue.clear_radio(node);
+                        for radio in self.list_own_radios(node) {
+                            self.channel.set_deaf(radio, true);
+                            self.receive_queue.clear_radio(radio);
+                        }
                         self.record_truth(TruthEvent::ReceptionLost { unit });
+                    }
+                }
+                Action::Emergency => self.raise_emergency(node),
+                Action::Order => self.send_order(node, event.to.as_deref().unwrap_or_default()),
+                Action::BackhaulOutage => {
+                    self.radios[node].backhaul_outage_count += 1;
+                    if self.radios[node].backhaul_outage_count == 1 {
+                        self.record_truth(TruthEvent::BackhaulLost { unit });
                     }
                 }
                 Action::RotateKey => self.rotate_key(node)?,
@@ -245,13 +268,27 @@ impl Director {
         state.boot_count += 1;
         state.running_since = self.now;
         state.process = ProcessState::Running;
-        self.channel.switch_on(radio);
+        for radio in self.list_own_radios(radio) {
+            self.channel.switch_on(radio);
+        }
+        let state = &self.radios[radio];
+        let second_radio = state.second_radio.map(|radio| SecondRadioSetup {
+            radio,
+            net: (self.scenario.find_second_net_index(state.group_index))
+                .and_then(to_certified_net),
+        });
         self.send_command(
             radio,
             NodeCommand::Start(StartCommand {
                 boot_index,
                 identity,
                 wall_clock_offset_ms,
+                has_radio: self
+                    .scenario
+                    .find_net_index(self.radios[radio].group_index)
+                    .is_some(),
+                second_radio,
+                backhaul: self.datagrams.describe_backhaul(radio),
             }),
         );
         boot_index
@@ -290,7 +327,8 @@ impl Director {
         let group_index = self.radios[node].group_index;
         let thief = (self.get_node_count()..self.radios.len())
             .find(|&radio| {
-                self.radios[radio].group_index == group_index && self.radios[radio].victim.is_none()
+                let state = &self.radios[radio];
+                state.group_index == group_index && state.victim.or(state.host).is_none()
             })
             .context("no radio is left for a thief")?;
         let old_identity = self.fleet.members[node].identity.clone();

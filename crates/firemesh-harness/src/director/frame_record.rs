@@ -10,7 +10,15 @@ impl Director {
     /// `byte_count` includes the channel's overhead.
     pub(super) fn record_frame(&mut self, delivery: &Delivery<Payload>, byte_count: u32) {
         let payload = &delivery.payload;
-        let is_thief = delivery.transmitter >= self.get_node_count();
+        // The record knows only nodes.
+        let transmitter = (self.get_host(delivery.transmitter)).unwrap_or(delivery.transmitter);
+        let mut receivers = delivery.receivers.clone();
+        for radio in
+            (self.get_node_count()..self.radios.len()).filter(|radio| delivery.receivers[*radio])
+        {
+            receivers.extend(self.get_host(radio));
+        }
+        let is_thief = transmitter >= self.get_node_count();
         let parts = if payload.labels.is_some() || is_thief {
             vec![FramePart {
                 byte_count,
@@ -23,12 +31,12 @@ impl Director {
         };
         let queued_micros = (delivery.end - payload.queued_time).as_micros();
         self.record_truth(TruthEvent::Frame(Box::new(AirFrame {
-            transmitter: delivery.transmitter as u16,
+            transmitter: transmitter as u16,
             frame_type: payload.frame_type,
             queued_micros: queued_micros.try_into().unwrap_or(u32::MAX),
             airtime_nanos: (delivery.end - delivery.start).as_nanos() as u64,
             byte_count,
-            receivers: delivery.receivers.clone(),
+            receivers,
             parts,
         })));
     }

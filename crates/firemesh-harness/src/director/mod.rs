@@ -10,12 +10,14 @@
 
 mod air;
 mod command;
+mod datagrams;
 mod events;
 mod frame_record;
 mod outages;
 mod rogues;
 mod setup;
 mod state;
+mod users;
 
 use std::time::Duration;
 
@@ -40,6 +42,7 @@ impl Director {
     pub fn begin(&mut self, start_unix_ms: UnixMs) {
         self.start_unix_ms = start_unix_ms;
         let first_epoch_ms = (-start_unix_ms).rem_euclid(self.scenario.get_slot_ms().into());
+        self.record_roles();
         self.schedule_script();
         self.schedule_step(
             Duration::from_millis(first_epoch_ms as u64),
@@ -60,6 +63,7 @@ impl Director {
             }
         }
         self.advance_channel(now);
+        self.release_datagrams();
     }
 
     /// Advances to `now`, then handles an output of the process on `radio`.
@@ -113,9 +117,18 @@ impl Director {
         &self.fleet
     }
 
-    /// Returns the number of nodes plus the number of thieves that the script can start.
+    /// Counts the nodes, the thieves that the script can start, and the second radios.
     pub fn get_radio_count(&self) -> usize {
         self.radios.len()
+    }
+
+    /// Returns the node of a second radio.
+    pub fn get_host(&self, radio: usize) -> Option<usize> {
+        self.radios.get(radio)?.host
+    }
+
+    fn list_own_radios(&self, node: usize) -> Vec<usize> {
+        Vec::from_iter([node].into_iter().chain(self.radios[node].second_radio))
     }
 
     /// True if the node is selected as a rogue. A `busiest` rogue is selected only when it starts.
@@ -135,6 +148,11 @@ impl Director {
                 self.schedule_step(self.now + ROUTINE_PERIOD, Step::Routine);
             }
             Step::StartNode(node) => self.start_node(node, DiskMode::Empty),
+            Step::AcknowledgeOrder {
+                node,
+                boot_count,
+                order,
+            } => self.acknowledge_order(node, boot_count, order),
             Step::StartRogues(entry_index) => self.start_rogues(entry_index),
             Step::EndRogues(entry_index) => self.end_rogues(entry_index),
             Step::SnapshotDisks(event_index) => self.snapshot_disks(event_index),
@@ -187,7 +205,7 @@ impl Director {
             .map(|track| track.get_position().map(|axis_m| axis_m as f32))
             .collect();
         let positions: Vec<Position> = (self.radios.iter().enumerate())
-            .map(|(radio, state)| recorded.get(state.victim.unwrap_or(radio)))
+            .map(|(radio, state)| recorded.get(state.victim.or(state.host).unwrap_or(radio)))
             .map(|position| position.map_or([f64::INFINITY; 2], |axes| axes.map(f64::from)))
             .collect();
         self.channel.set_positions(&positions);

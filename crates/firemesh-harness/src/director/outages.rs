@@ -66,8 +66,15 @@ impl Director {
 
     /// Returns the boot index of the process on `radio`, unless the radio is switched off.
     pub fn get_boot_index(&self, radio: usize) -> Option<u32> {
+        let radio = self.get_host(radio).unwrap_or(radio);
         let state = self.radios.get(radio)?;
         self.is_switched_on(radio).then(|| state.boot_count - 1)
+    }
+
+    /// Returns whether the node's process runs, and no outage has cut its backhaul.
+    pub fn has_backhaul_access(&self, node: usize) -> bool {
+        let state = &self.radios[node];
+        state.process == ProcessState::Running && state.backhaul_outage_count == 0
     }
 
     pub(super) fn resume_node(&mut self, node: usize) {

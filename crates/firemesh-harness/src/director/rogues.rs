@@ -122,6 +122,7 @@ impl Director {
                 self.receive_frames(self.channel.find_neighbours(radio), reception);
             }
             Ok(FromRogue::Signed(update)) => self.record_truth(TruthEvent::Signed(update)),
+            Ok(FromRogue::OrderShown { order, issuer }) => self.observe_order(radio, order, issuer),
             Ok(FromRogue::Failure(cause)) => {
                 self.record_truth(TruthEvent::HarnessFailure(format!(
                     "rogue on radio {radio}: {cause}"

@@ -8,9 +8,10 @@ use firemesh_check::record::{self, Header, Mode, TruthEvent};
 use firemesh_types::HopKey;
 use rand::Rng;
 
+use super::datagrams::DatagramNetwork;
 use super::state::{AirtimeLedger, Director, ProcessState, RadioState, Step, to_unit};
 use crate::fleet::Fleet;
-use crate::motion::Track;
+use crate::layout::{create_tracks, draw_blocked_links};
 use crate::scenario::{Action, DiskMode, Enrolment, Pattern, RadioKind, Scenario};
 use crate::seed::{derive_rng, derive_seed};
 
@@ -21,15 +22,10 @@ impl Director {
     /// Enrols the fleet, and queues the commands that start the nodes that are there at time 0.
     pub fn new(scenario: Scenario) -> anyhow::Result<Self> {
         let fleet = Fleet::enroll(&scenario)?;
-        let radios = create_radios(&scenario);
-        let tracks = (scenario.groups.iter())
-            .flat_map(|group| (0..group.count).map(move |index| (group, index)))
-            .enumerate()
-            .map(|(node, (group, index))| {
-                Track::new(group, index, derive_rng(scenario.seed, "motion", node))
-            })
-            .collect();
-        let channel = Channel::new(
+        let mut radios = create_radios(&scenario);
+        add_second_radios(&scenario, &mut radios);
+        let tracks = create_tracks(&scenario);
+        let mut channel = Channel::new(
             scenario.channel.to_config(),
             (0..scenario.jammers.len())
                 .map(|index| create_jammer(&scenario, index, fleet.initial_hop_key))
@@ -40,6 +36,12 @@ impl Director {
                 .collect(),
             derive_seed(scenario.seed, "channel", 0),
         );
+        channel.set_nets(Vec::from_iter(radios.iter().map(
+            |radio| match radio.host {
+                None => scenario.find_net_index(radio.group_index),
+                Some(_) => scenario.find_second_net_index(radio.group_index),
+            },
+        )));
         let [min_latency, max_latency] = scenario.channel.latency_ms.map(convert_milliseconds);
         let receive_queue = ReceiveQueue::new(
             min_latency..=max_latency,
@@ -50,6 +52,7 @@ impl Director {
             fleet,
             channel,
             receive_queue,
+            datagrams: DatagramNetwork::new(&scenario),
             airtime: AirtimeLedger::default(),
             radios,
             tracks,
@@ -141,6 +144,9 @@ impl Director {
                     is_enrolled_late: scenario.groups[member.group_index].enrolled
                         == Enrolment::Late,
                     source_delay_ms: scenario.groups[member.group_index].source_delay_ms,
+                    net_index: scenario.find_net_index(member.group_index),
+                    second_net_index: scenario.find_second_net_index(member.group_index),
+                    backhaul: scenario.groups[member.group_index].backhaul,
                 })
                 .collect(),
         }
@@ -178,15 +184,14 @@ impl Director {
     }
 
     fn block_links(&mut self) {
-        let fraction = self.scenario.channel.blocked_link_fraction;
-        if fraction == 0.0 {
-            return;
-        }
-        let mut rng = derive_rng(self.scenario.seed, "terrain", 0);
-        for radio in 0..self.radios.len() {
-            let others: Vec<usize> = (0..radio).filter(|_| rng.random_bool(fraction)).collect();
+        let radio_count = self.radios.partition_point(|radio| radio.host.is_none());
+        for (radio, others) in draw_blocked_links(&self.scenario, radio_count).enumerate() {
             for &other in &others {
-                self.channel.block_link(radio, other);
+                for first in self.list_own_radios(radio) {
+                    for second in self.list_own_radios(other) {
+                        self.channel.block_link(first, second);
+                    }
+                }
             }
             self.record_for_node(radio, |unit| TruthEvent::LinksBlocked {
                 unit,
@@ -222,12 +227,30 @@ fn create_radios(scenario: &Scenario) -> Vec<RadioState> {
             wall_clock_offset_ms: rng.random_range(-skew_ms..=skew_ms),
             gnss_loss_count: 0,
             deafen_count: 0,
+            backhaul_outage_count: 0,
             source_delay: draw_source_delay(scenario, group_index, radio),
             is_revoked: false,
             has_taken_revocation: false,
             victim: None,
+            second_radio: None,
+            host: None,
         })
         .collect()
+}
+
+fn add_second_radios(scenario: &Scenario, radios: &mut Vec<RadioState>) {
+    for node in 0..scenario.get_node_count() {
+        if scenario
+            .find_second_net_index(radios[node].group_index)
+            .is_some()
+        {
+            radios.push(RadioState {
+                host: Some(node),
+                ..radios[node].clone()
+            });
+            radios[node].second_radio = Some(radios.len() - 1);
+        }
+    }
 }
 
 /// Delays are whole milliseconds above the minimum, so that nodes share the script's steps.

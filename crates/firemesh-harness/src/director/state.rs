@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use firemesh_channel::{Channel, Collisions, ReceiveQueue};
 use firemesh_check::record::TruthEvent;
-use firemesh_types::{FrameType, GnssEpoch, UnitId, UnixMs, UpdateHash};
+use firemesh_types::{FrameType, GnssEpoch, MessageId, UnitId, UnixMs, UpdateHash};
 use rand_chacha::ChaCha8Rng;
 
+use super::datagrams::DatagramNetwork;
 use super::{Command, FrameBatch};
 use crate::fleet::Fleet;
 use crate::motion::Track;
@@ -20,8 +21,9 @@ pub struct Director {
     pub(super) fleet: Fleet,
     pub(super) channel: Channel<Payload>,
     pub(super) receive_queue: ReceiveQueue<Reception>,
+    pub(super) datagrams: DatagramNetwork,
     pub(super) airtime: AirtimeLedger,
-    /// The nodes, then the thieves.
+    /// The nodes, then the thieves, then the nodes' second radios.
     pub(super) radios: Vec<RadioState>,
     pub(super) tracks: Vec<Track>,
     pub(super) rogues: BTreeMap<usize, RogueState>,
@@ -35,6 +37,7 @@ pub struct Director {
     pub(super) truth: Vec<(Duration, TruthEvent)>,
 }
 
+#[derive(Clone)]
 pub(super) struct RadioState {
     pub group_index: usize,
     pub process: ProcessState,
@@ -47,6 +50,8 @@ pub(super) struct RadioState {
     pub gnss_loss_count: u32,
     /// The number of `deafen` events in force.
     pub deafen_count: u32,
+    /// The number of `backhaul_outage` events in force.
+    pub backhaul_outage_count: u32,
     /// The time from a GNSS epoch until the node gets it. `None` without a position source.
     pub source_delay: Option<Duration>,
     pub is_revoked: bool,
@@ -54,6 +59,10 @@ pub(super) struct RadioState {
     pub has_taken_revocation: bool,
     /// Set on a thief's radio once it has stolen a key.
     pub victim: Option<usize>,
+    /// Set on a node that has one.
+    pub second_radio: Option<usize>,
+    /// Set on a second radio, which has no process of its own.
+    pub host: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +83,11 @@ pub(super) enum Step {
     /// Records airtime, and sends each rogue its `Situation`.
     Routine,
     StartNode(usize),
+    AcknowledgeOrder {
+        node: usize,
+        boot_count: u32,
+        order: MessageId,
+    },
     StartRogues(usize),
     EndRogues(usize),
     SnapshotDisks(usize),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use firemesh_check::record::SignedUpdate;
 use firemesh_log::Identity;
-use firemesh_types::{FrameType, KeyId, Slot, UnitId, UpdateHash};
+use firemesh_types::{FrameType, KeyId, MessageId, Slot, UnitId, UpdateHash};
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::Rogue;
@@ -55,6 +55,11 @@ pub enum FromRogue {
     Inject(Vec<Vec<u8>>),
     /// An update that the node signed outside its feed.
     Signed(SignedUpdate),
+    /// The node shows an order that is addressed to it. An honest node reports this too.
+    OrderShown {
+        order: MessageId,
+        issuer: UnitId,
+    },
     Failure(String),
 }
 

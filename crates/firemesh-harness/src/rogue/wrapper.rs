@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use firemesh_proto::{Boot, Input, Output, Protocol, StoredState};
-use firemesh_types::{FeedEvent, KeyId, LinkId, Monotonic, ProtocolStatus, prefetch};
+use firemesh_types::{FeedEvent, KeyId, LinkId, MessageBody, Monotonic, ProtocolStatus, prefetch};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -141,10 +141,22 @@ impl Wrapper {
                 Output::Transmit { .. } => {
                     self.context.queued_frames.push_back(FrameOwner::Protocol)
                 }
-                _ => {}
+                _ => self.report_order(output),
             }
         }
+        self.forward_messages(outputs);
         result
+    }
+
+    /// The director plays the user who acknowledges it.
+    fn report_order(&mut self, output: &Output) {
+        if let Output::Feed(FeedEvent::MessageShown(shown)) = output
+            && let MessageBody::Order { addressees, .. } = &shown.message.body
+            && addressees.contains(self.context.get_unit())
+        {
+            let (order, issuer) = (shown.message.id, shown.message.key.unit);
+            (self.context.messages).push(FromRogue::OrderShown { order, issuer });
+        }
     }
 
     fn handle_message(&mut self, message: &[u8]) {
@@ -211,6 +223,7 @@ impl Wrapper {
             if let Output::Feed(FeedEvent::TimeSet(time_base)) = output {
                 self.context.time_base = time_base;
             }
+            self.report_order(&output);
             let output = self.apply_behavior(output);
             self.forward_messages(outputs);
             if let Some(Output::Transmit { .. }) = output {

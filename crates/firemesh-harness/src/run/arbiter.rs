@@ -224,6 +224,13 @@ impl Arbiter<'_> {
                 }
                 return Ok(Some((time, process, output)));
             }
+            Report::Datagram { time, datagram } => {
+                let time = clock.to_harness_time(time);
+                if self.is_present_since(machine_index, time) {
+                    self.director
+                        .send_datagram(self.to_scenario_time(time), datagram);
+                }
+            }
             Report::HopKeySchedule { process, loads } => {
                 let loads =
                     (loads.into_iter()).map(|(time, key)| (clock.to_harness_time(time), key));

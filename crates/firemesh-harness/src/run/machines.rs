@@ -1,5 +1,6 @@
 //! The machines of a run: which radios each hosts, and whether it is in reach.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
@@ -20,6 +21,8 @@ pub struct Machines {
     clock: MachineClock,
     /// Indexed by node.
     machine_indexes: Vec<usize>,
+    /// The node of each second radio.
+    hosts: BTreeMap<usize, usize>,
     /// Machine `n` is at index `n - 1`.
     remotes: Vec<Remote>,
     joining_peers: Option<Receiver<Peer>>,
@@ -74,6 +77,7 @@ impl Machines {
             hub,
             clock,
             machine_indexes: assign_machines(node_count, machine_count),
+            hosts: BTreeMap::new(),
             remotes,
             joining_peers,
         }
@@ -81,7 +85,8 @@ impl Machines {
 
     /// Thieves are on machine 0.
     pub fn get_machine_index(&self, radio: usize) -> usize {
-        self.machine_indexes.get(radio).copied().unwrap_or(0)
+        let node = *self.hosts.get(&radio).unwrap_or(&radio);
+        self.machine_indexes.get(node).copied().unwrap_or(0)
     }
 
     pub fn list_nodes(&self, machine_index: usize) -> Vec<usize> {
@@ -150,6 +155,14 @@ impl Machines {
         for command in commands {
             match command {
                 Command::Node { radio, command } => {
+                    if let NodeCommand::Start(start) = &command {
+                        (self.hosts).extend(
+                            start
+                                .second_radio
+                                .iter()
+                                .map(|second| (second.radio, radio)),
+                        );
+                    }
                     node_commands[self.get_machine_index(radio)].push((radio, command))
                 }
                 Command::Deliver {

@@ -9,7 +9,7 @@ use firemesh_check::record::HarnessMicros;
 use firemesh_types::{HopKey, Monotonic, RadioProfile};
 use serde::{Deserialize, Serialize};
 
-use crate::director::{NodeCommand, NodeOutput};
+use crate::director::{Datagram, NodeCommand, NodeOutput};
 
 /// What a hub needs before its first batch.
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,6 +67,10 @@ pub enum Report {
         process: ProcessId,
         time: Monotonic,
         output: NodeOutput,
+    },
+    Datagram {
+        time: Monotonic,
+        datagram: Datagram,
     },
     /// Replaces the keys that the radio loads by itself.
     HopKeySchedule {

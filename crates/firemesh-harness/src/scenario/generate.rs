@@ -165,7 +165,9 @@ impl Generator {
             start_spread_s: 0.0,
             enrolled: Enrolment::Roster,
             source_delay_ms: [0.0; 2],
+            role: None,
             nets: None,
+            backhaul: None,
         }
     }
 
@@ -246,7 +248,13 @@ impl Generator {
                 event.duration_s = None;
                 event.count = event.count.map(|count| count.min(3));
             }
-            Action::Pause | Action::Partition | Action::GnssLoss | Action::Deafen => {}
+            Action::Pause
+            | Action::Partition
+            | Action::GnssLoss
+            | Action::Deafen
+            | Action::BackhaulOutage
+            | Action::Emergency
+            | Action::Order => {}
         }
         self.scenario.events.push(event);
     }
@@ -267,7 +275,7 @@ impl Generator {
             group: group.name,
             count,
             select: self.choose(&[Selection::Random, Selection::Busiest]),
-            behavior: self.choose(BehaviorKind::VARIANTS),
+            behavior: self.choose(&BehaviorKind::VARIANTS[..=BehaviorKind::Leech as usize]),
             start_s,
             end_s: self.rng.random_bool(0.3).then_some(start_s + 15.0),
             ..Rogue::default()

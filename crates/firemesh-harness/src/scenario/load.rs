@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use toml::de::{DeTable, DeValue};
 
 use super::Scenario;
-use super::unsupported::find_unsupported;
 use super::validate::{InvalidValue, validate_scenario};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -74,14 +73,6 @@ impl Scenario {
 }
 
 impl SourceFile {
-    /// Returns this file's own keys, without those of its bases.
-    fn parse_scenario(&self) -> Result<Scenario, ScenarioError> {
-        match find_unsupported(&self.deserialize()?) {
-            Some(invalid) => Err(locate_error(std::slice::from_ref(self), invalid)),
-            None => self.deserialize(),
-        }
-    }
-
     fn deserialize<T: serde::de::DeserializeOwned>(&self) -> Result<T, ScenarioError> {
         toml::from_str(&self.text).map_err(|error| {
             self.create_error(
@@ -127,7 +118,7 @@ impl SourceFile {
 fn read_bases(first: SourceFile) -> Result<Vec<SourceFile>, ScenarioError> {
     let mut files = vec![first];
     while let Some(file) = files.last()
-        && let Some(base) = file.parse_scenario()?.extends
+        && let Some(base) = file.deserialize::<Scenario>()?.extends
     {
         let refuse = |cause| file.create_error(file.find_offset("extends").unwrap_or(0), cause);
         if files.len() == MAX_FILE_COUNT {

@@ -3,7 +3,6 @@
 mod generate;
 mod load;
 mod model;
-mod unsupported;
 mod validate;
 
 pub use load::{Overrides, ScenarioError};

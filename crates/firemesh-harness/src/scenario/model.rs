@@ -1,16 +1,18 @@
 //! The keys of a scenario file, with their meanings and defaults.
 
+use std::collections::BTreeSet;
+
 use firemesh_channel::{ChannelConfig, Elevation, Position};
-use firemesh_check::record::{FarPairs, NodeKind, Promise};
+use firemesh_check::record::{BackhaulRole, FarPairs, NodeKind, Promise};
 use firemesh_node::radio::udp::PACKET_OVERHEAD_BYTES;
-use firemesh_types::RadioProfile;
+use firemesh_types::{RadioProfile, UnitRole};
 use serde::{Deserialize, Serialize};
 
 /// What an IP radio's `frame_overhead_bytes` includes for IP, UDP and encryption.
 const NOMINAL_PACKET_OVERHEAD_BYTES: u16 = 57;
 /// That, and an Ethernet header.
 const IP_FRAME_OVERHEAD_BYTES: u16 = NOMINAL_PACKET_OVERHEAD_BYTES + 14;
-pub(super) const MAIN_NET_NAME: &str = "main";
+const MAIN_NET_NAME: &str = "main";
 
 /// Coordinates are metres `[east, north]` from `origin_deg`. Times are seconds from the moment at
 /// which all nodes have started.
@@ -39,11 +41,14 @@ pub struct Scenario {
     pub gnss_noise_m: f64,
     /// Each wall clock is off by a uniform draw within this. Default: 50.
     pub clock_skew_ms: f64,
+    /// Whether simulated nodes sign health reports, as daemons always do. Default: false.
+    pub health_reports: bool,
     /// With `far_deadline_s`. Nodes are told neither. Default: 3 s for every pair.
     pub near_m: Option<f64>,
     /// Replaces the 3 s for units that are over `near_m` apart at the update's fix.
     pub far_deadline_s: Option<f64>,
     pub channel: ChannelSection,
+    pub backhaul: BackhaulSection,
     #[serde(rename = "group")]
     pub groups: Vec<Group>,
     #[serde(rename = "jammer")]
@@ -91,6 +96,31 @@ pub struct ChannelSection {
     pub batch_interval_ms: f64,
 }
 
+/// The `[backhaul]` table: one IP network, to which each machine has an access link of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BackhaulSection {
+    /// Default: 80.
+    pub round_trip_ms: f64,
+    /// A round trip is longer by a draw up to this. Default: 60.
+    pub jitter_ms: f64,
+    /// Of packets, each way. Default: 0.01.
+    pub loss: f64,
+    /// Each way, for a client. A hub has 100 times that. Default: 1,000,000.
+    pub bitrate_bps: u32,
+}
+
+impl Default for BackhaulSection {
+    fn default() -> Self {
+        Self {
+            round_trip_ms: 80.0,
+            jitter_ms: 60.0,
+            loss: 0.01,
+            bitrate_bps: 1_000_000,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RadioKind {
@@ -128,8 +158,11 @@ pub struct Group {
     /// Each unit's fixes arrive late by a constant that is drawn in this range. Default: `[0, 0]`.
     #[serde(default)]
     pub source_delay_ms: [f64; 2],
-    /// Only the default, `["main"]`, is supported.
+    pub role: Option<UnitRole>,
+    /// The net of each radio, up to two, or `[]` for none. Each net is a channel with the settings of
+    /// `[channel]`, its own airtime and the same jammers. Default: `["main"]`.
     pub nets: Option<Vec<String>>,
+    pub backhaul: Option<BackhaulRole>,
 }
 
 /// Selected by the key `shape`. Units are distributed uniformly.
@@ -255,6 +288,7 @@ pub enum BehaviorKind {
     Censor,
     Pollute,
     Leech,
+    FloodMessages,
 }
 
 #[derive(
@@ -285,6 +319,7 @@ pub struct Event {
     pub disk: Option<DiskMode>,
     pub sides: Option<Vec<Vec<String>>>,
     pub offset_ms: Option<i64>,
+    pub to: Option<Vec<String>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -311,6 +346,13 @@ pub enum Action {
     Revoke,
     /// The node receives nothing for `duration_s`, and still transmits.
     Deafen,
+    /// The node loses its backhaul for `duration_s`.
+    BackhaulOutage,
+    /// The node's user raises an emergency.
+    Emergency,
+    /// The node, which has the command role, sends 200 bytes of text to the groups in `to`. Each
+    /// addressee's user acknowledges it 2 s after the node shows it.
+    Order,
 }
 
 /// What a killed node finds on its disk when it restarts.
@@ -343,6 +385,26 @@ impl Scenario {
         Some(FarPairs { near_m, deadline_s })
     }
 
+    /// Returns `None` for a group without a radio.
+    pub fn find_net_index(&self, group_index: usize) -> Option<usize> {
+        Some(self.to_net_index(self.groups[group_index].get_net_name()?))
+    }
+
+    pub fn find_second_net_index(&self, group_index: usize) -> Option<usize> {
+        Some(self.to_net_index(self.groups[group_index].get_second_net_name()?))
+    }
+
+    /// Nets are numbered in the order in which the groups name them.
+    fn to_net_index(&self, name: &str) -> usize {
+        let names = (self.groups.iter()).flat_map(|group| {
+            group
+                .get_net_name()
+                .into_iter()
+                .chain(group.get_second_net_name())
+        });
+        BTreeSet::from_iter(names.take_while(|other| *other != name)).len()
+    }
+
     pub fn find_group_index(&self, name: &str) -> Option<usize> {
         self.groups.iter().position(|group| group.name == name)
     }
@@ -360,10 +422,12 @@ impl Default for Scenario {
             report_rate_hz: 2.0,
             origin_deg: [39.9, -121.2],
             gnss_noise_m: 0.5,
+            health_reports: false,
             clock_skew_ms: 50.0,
             near_m: None,
             far_deadline_s: None,
             channel: ChannelSection::default(),
+            backhaul: BackhaulSection::default(),
             groups: Vec::new(),
             jammers: Vec::new(),
             rogues: Vec::new(),
@@ -436,6 +500,16 @@ impl Default for ChannelSection {
 }
 
 impl Group {
+    pub fn get_net_name(&self) -> Option<&str> {
+        (self.nets.as_ref()).map_or(Some(MAIN_NET_NAME), |names| {
+            names.first().map(String::as_str)
+        })
+    }
+
+    pub fn get_second_net_name(&self) -> Option<&str> {
+        Some(self.nets.as_ref()?.get(1)?)
+    }
+
     pub fn get_altitude_m(&self) -> f64 {
         self.altitude_m.unwrap_or(match self.get_elevation() {
             Elevation::Ground => 0.0,

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use firemesh_check::record::BackhaulRole;
 use firemesh_types::MAX_UNIT_COUNT;
 
 use super::{Action, BehaviorKind, Event, Group, Jammer, Layout, Pattern, Rogue, Scenario};
@@ -34,6 +35,7 @@ pub(super) fn validate_scenario(scenario: &Scenario, script_end_s: f64) -> Valid
     };
     table(String::new()).validate_top_level()?;
     table("channel.".into()).validate_channel()?;
+    table("backhaul.".into()).validate_backhaul()?;
     for (index, group) in scenario.groups.iter().enumerate() {
         table(format!("group.{index}.")).validate_group(index, group)?;
     }
@@ -125,6 +127,14 @@ impl Table<'_> {
         self.check_range("range_air_air_m", [channel.range_air_air_m], DISTANCE_M)
     }
 
+    fn validate_backhaul(&self) -> Validation {
+        let backhaul = &self.scenario.backhaul;
+        self.check_range("round_trip_ms", [backhaul.round_trip_ms], DELAY_MS)?;
+        self.check_range("jitter_ms", [backhaul.jitter_ms], DELAY_MS)?;
+        self.check_range("loss", [backhaul.loss], 0.0..=0.5)?;
+        self.check_range("bitrate_bps", [backhaul.bitrate_bps.into()], 1000.0..=1e9)
+    }
+
     fn validate_group(&self, index: usize, group: &Group) -> Validation {
         let is_printable = (1..=MAX_GROUP_NAME_BYTES).contains(&group.name.len())
             && !group.name.contains(char::is_control);
@@ -156,6 +166,26 @@ impl Table<'_> {
         let is_allowed = group.source_delay_ms == [0.0; 2] || group.kind.has_position_source();
         let cause = "does not apply to kind \"viewer\", which has no GNSS";
         self.require("source_delay_ms", is_allowed, cause)?;
+        let net_count = group.nets.as_ref().map_or(1, Vec::len);
+        self.require(
+            "nets",
+            net_count <= 2,
+            "has over two names, and a node has at most two radios",
+        )?;
+        let is_distinct = net_count < 2 || group.get_net_name() != group.get_second_net_name();
+        self.require("nets", is_distinct, "has one name twice")?;
+        self.require(
+            "nets",
+            net_count > 0 || group.backhaul.is_some(),
+            "is empty, so the group needs a backhaul",
+        )?;
+        let has_hub =
+            (self.scenario.groups.iter()).any(|other| other.backhaul == Some(BackhaulRole::Hub));
+        self.require(
+            "backhaul",
+            has_hub || group.backhaul.is_none(),
+            "needs a group with backhaul = \"hub\"",
+        )?;
         match group.layout {
             Layout::Ellipse {
                 center_m,
@@ -251,10 +281,18 @@ impl Table<'_> {
         let is_partition = action == Action::Partition;
         self.check_interval("at_s", event.at_s, None)?;
         self.check_range("duration_s", event.duration_s, DURATION_S)?;
-        let is_instant = matches!(action, Action::RotateKey | Action::Revoke);
+        let is_instant = matches!(
+            action,
+            Action::RotateKey | Action::Revoke | Action::Emergency | Action::Order
+        );
+        let is_order = action == Action::Order;
         let has_end = matches!(
             action,
-            Action::Pause | Action::Partition | Action::GnssLoss | Action::Deafen
+            Action::Pause
+                | Action::Partition
+                | Action::GnssLoss
+                | Action::Deafen
+                | Action::BackhaulOutage
         );
         let is_clock_step = action == Action::ClockStep;
         for (key, is_set, is_allowed, is_required) in [
@@ -268,6 +306,7 @@ impl Table<'_> {
                 has_end,
             ),
             ("disk", event.disk.is_some(), action == Action::Kill, false),
+            ("to", event.to.is_some(), is_order, is_order),
             ("sides", event.sides.is_some(), is_partition, is_partition),
             (
                 "offset_ms",
@@ -298,6 +337,25 @@ impl Table<'_> {
             let is_possible = action != Action::GnssLoss || group.kind.has_position_source();
             let cause = format!("is \"gnss_loss\", but group {name:?} has no GNSS");
             self.require("action", is_possible, &cause)?;
+            let cause = format!("is \"backhaul_outage\", but group {name:?} has no backhaul");
+            self.require(
+                "action",
+                action != Action::BackhaulOutage || group.backhaul.is_some(),
+                &cause,
+            )?;
+            let cause = format!("is \"order\", but group {name:?} lacks role = \"command\"");
+            self.require("action", !is_order || group.role.is_some(), &cause)?;
+        }
+        if let Some(names) = &event.to {
+            let mut addressee_count = 0;
+            for name in names {
+                let is_sender_group = event.group.as_ref() == Some(name);
+                addressee_count += self
+                    .find_group("to", name)?
+                    .count
+                    .saturating_sub(is_sender_group.into());
+            }
+            self.require("to", addressee_count > 0, "names no unit but the sender")?;
         }
         event
             .sides

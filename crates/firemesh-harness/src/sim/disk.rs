@@ -58,6 +58,7 @@ impl Disk {
             counter: self.read_file(StateFile::Counter, spill)?,
             records: self.read_file(StateFile::Records, spill)?,
             heads: self.read_file(StateFile::Heads, spill)?,
+            messages: self.read_file(StateFile::Messages, spill)?,
             history_segments: (self.files.keys())
                 .filter_map(|file| match file {
                     StateFile::History(segment) => Some(*segment),

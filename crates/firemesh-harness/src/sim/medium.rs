@@ -49,6 +49,13 @@ impl MediumOptions {
             scenario.channel.radio == RadioKind::Ip,
             "--medium needs a scenario with radio = \"ip\", because a medium has one frequency"
         );
+        ensure!(
+            (0..scenario.groups.len()).all(|index| scenario
+                .find_net_index(index)
+                .max(scenario.find_second_net_index(index))
+                <= Some(0)),
+            "--medium needs a scenario with one net"
+        );
         Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //! parallel, and the record does not depend on the thread count. A frame is handed over at the end
 //! of the tick in which its airtime ends, or later if the protocol lets frames wait, as in the daemon.
 
+mod backhaul;
 mod disk;
 mod environment;
 mod medium;
@@ -19,11 +20,12 @@ use anyhow::Context;
 use firemesh_check::record::{Mode, TruthWriter, create_record_directory, write_manifest};
 use firemesh_log::{VerdictCache, enable_simulation_cache};
 use firemesh_proto::ProtocolKind;
-use firemesh_types::UnixMs;
+use firemesh_types::{DeviceHealth, LinkId, UnixMs};
 use rand::Rng;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
+use self::backhaul::BackhaulNetwork;
 use self::disk::SpillFile;
 use self::environment::Environment;
 use self::medium::MediumProcess;
@@ -61,6 +63,7 @@ impl SimOptions {
 struct Simulation {
     director: Director,
     environment: Environment,
+    backhaul: BackhaulNetwork,
     nodes: Vec<Node>,
     /// One for each node, kept apart so that an idle node's memory is not touched.
     inboxes: Vec<Inbox>,
@@ -137,6 +140,9 @@ impl Simulation {
         let radio = scenario.channel.to_node_profile();
         let start_unix_ms =
             EARLIEST_START_UNIX_MS + derive_rng(seed, "start time", 0).random_range(0..60_000);
+        let backhaul = BackhaulNetwork::new(&scenario);
+        // The value does not change the size of a report.
+        let device_health = (scenario.health_reports).then(|| DeviceHealth::new(Some(100)));
         let mut director = Director::new(scenario)?;
         if let Some(medium) = medium {
             director.attach_medium(|scenario, elevations| {
@@ -158,6 +164,7 @@ impl Simulation {
                 roster,
                 radio,
                 node_count,
+                device_health,
                 start_unix_ms,
                 output_directory: output_directory.into(),
                 verdicts: VerdictCache::default(),
@@ -181,12 +188,19 @@ impl Simulation {
                         .build()
                 })
                 .transpose()?,
+            backhaul,
             director,
         })
     }
 
     fn run_tick(&mut self, tick: Range<Duration>) -> anyhow::Result<()> {
         self.distribute_commands();
+        for (node, event) in self.backhaul.advance(tick.start, &self.director) {
+            self.inboxes[node]
+                .inputs
+                .push(NodeInput::Backhaul(Box::new(event)));
+            self.inboxes[node].wake_time = Duration::ZERO;
+        }
         let mut active: Vec<_> = (self.nodes.iter_mut().zip(&mut self.inboxes).enumerate())
             .filter(|(_, (_, inbox))| inbox.wake_time < tick.end)
             .collect();
@@ -201,11 +215,10 @@ impl Simulation {
         }
         let mut outputs = Vec::new();
         for (radio, (node, _)) in active {
-            outputs.extend(
-                node.outbox
-                    .drain(..)
-                    .map(|(time, output)| (time, radio, output)),
-            );
+            for (time, id, request) in node.backhaul_outbox.drain(..) {
+                self.backhaul.apply_request(time, radio, id, request);
+            }
+            outputs.append(&mut node.outbox);
         }
         outputs.sort_by_key(|&(time, ..)| time);
         for (time, radio, output) in outputs {
@@ -216,24 +229,32 @@ impl Simulation {
     }
 
     fn distribute_commands(&mut self) {
-        for command in self.director.drain_commands() {
+        let commands = Vec::from_iter(self.director.drain_commands());
+        let to_link = |radio| match self.director.get_host(radio) {
+            Some(node) => (node, LinkId::SECONDARY),
+            None => (radio, LinkId::PRIMARY),
+        };
+        for command in commands {
             match command {
                 Command::Deliver {
                     receivers,
                     frames,
                     dwell_index,
                 } => {
-                    for radio in receivers.ones() {
-                        let inbox = &mut self.inboxes[radio];
+                    for (node, link) in receivers.ones().map(to_link) {
+                        let inbox = &mut self.inboxes[node];
                         inbox
                             .inputs
-                            .push(NodeInput::Frames(frames.clone(), dwell_index));
+                            .push(NodeInput::Frames(link, frames.clone(), dwell_index));
                         inbox.wake_time = inbox.wake_time.min(inbox.receive_time);
                     }
                 }
                 Command::Node { radio, command } => {
-                    let inbox = &mut self.inboxes[radio];
-                    inbox.inputs.push(NodeInput::Command(Box::new(command)));
+                    let (node, link) = to_link(radio);
+                    let inbox = &mut self.inboxes[node];
+                    inbox
+                        .inputs
+                        .push(NodeInput::Command(link, Box::new(command)));
                     inbox.wake_time = Duration::ZERO;
                 }
             }

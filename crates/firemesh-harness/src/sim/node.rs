@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use firemesh_check::record::FeedWriter;
 use firemesh_log::Identity;
-use firemesh_proto::{Boot, Input};
-use firemesh_types::{LinkId, Monotonic, UnitId, prefetch};
+use firemesh_proto::{Boot, DualRadioNode, Input};
+use firemesh_types::{
+    BackhaulEvent, BackhaulRequest, ConnectionId, LinkId, Monotonic, UnitId, prefetch,
+};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -32,15 +34,19 @@ pub struct Node {
     process: Option<Process>,
     /// `Some` while the process is paused.
     backlog: Option<Backlog>,
-    pub outbox: Vec<(Duration, NodeOutput)>,
+    /// Each with its radio's index.
+    pub outbox: Vec<(Duration, usize, NodeOutput)>,
+    pub backhaul_outbox: Vec<(Duration, ConnectionId, BackhaulRequest)>,
 }
 
 /// Something for a node to handle at the start of a tick.
 pub enum NodeInput {
     /// Frames, and the dwell in which they started.
-    Frames(FrameBatch, Option<u64>),
+    Frames(LinkId, FrameBatch, Option<u64>),
     /// Boxed, because nearly all inputs are frames.
-    Command(Box<NodeCommand>),
+    Command(LinkId, Box<NodeCommand>),
+    /// Only for a process that is running.
+    Backhaul(Box<(ConnectionId, BackhaulEvent)>),
 }
 
 #[derive(Default)]
@@ -58,6 +64,7 @@ impl Node {
             process: None,
             backlog: None,
             outbox: Vec::new(),
+            backhaul_outbox: Vec::new(),
         }
     }
 
@@ -102,10 +109,17 @@ impl Node {
     ) -> anyhow::Result<()> {
         for input in inputs {
             match input {
-                NodeInput::Frames(frames, dwell_index) => {
-                    self.receive_frames(now, frames, dwell_index)
+                NodeInput::Frames(link, frames, dwell_index) => {
+                    self.receive_frames(now, link, frames, dwell_index)
                 }
-                NodeInput::Command(command) => self.apply_command(now, &command, environment)?,
+                NodeInput::Backhaul(event) => {
+                    if let Some(process) = &mut self.process {
+                        process.handle_input(now, Input::Backhaul(event.0, event.1));
+                    }
+                }
+                NodeInput::Command(link, command) => {
+                    self.apply_command(now, link, &command, environment)?
+                }
             }
         }
         Ok(())
@@ -122,6 +136,7 @@ impl Node {
                 disk: &mut self.disk,
                 rng: &mut self.rng,
                 outbox: &mut self.outbox,
+                backhaul_outbox: &mut self.backhaul_outbox,
             };
             while process.get_wake_time() < tick.end {
                 process.run(process.get_wake_time().max(tick.start), &mut host)?;
@@ -130,18 +145,26 @@ impl Node {
         Ok(())
     }
 
-    fn receive_frames(&mut self, now: Duration, frames: FrameBatch, dwell_index: Option<u64>) {
+    fn receive_frames(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        frames: FrameBatch,
+        dwell_index: Option<u64>,
+    ) {
         if let Some(backlog) = &mut self.backlog {
             if backlog.frame_count < MAX_PAUSED_FRAME_COUNT {
                 backlog.frame_count += frames.len();
-                backlog.items.push(NodeInput::Frames(frames, dwell_index));
+                backlog
+                    .items
+                    .push(NodeInput::Frames(link, frames, dwell_index));
             }
         } else if let Some(process) = &mut self.process {
             if let Some(dwell_index) = dwell_index {
-                process.handle_input(now, Input::Dwell(LinkId::PRIMARY, dwell_index));
+                process.handle_input(now, Input::Dwell(link, dwell_index));
             }
             for frame in frames.iter() {
-                process.handle_input(now, Input::Frame(LinkId::PRIMARY, frame));
+                process.handle_input(now, Input::Frame(link, frame));
             }
         }
     }
@@ -149,16 +172,18 @@ impl Node {
     fn apply_command(
         &mut self,
         now: Duration,
+        link: LinkId,
         command: &NodeCommand,
         environment: &Environment,
     ) -> anyhow::Result<()> {
         let input = match command {
-            NodeCommand::FramesSent(count) => Input::FramesSent(LinkId::PRIMARY, *count),
-            NodeCommand::Dwell(dwell_index) => Input::Dwell(LinkId::PRIMARY, *dwell_index),
+            NodeCommand::FramesSent(count) => Input::FramesSent(link, *count),
+            NodeCommand::Dwell(dwell_index) => Input::Dwell(link, *dwell_index),
             NodeCommand::Gnss(epoch) => Input::Gnss {
                 epoch: *epoch,
                 queue_delay: Duration::ZERO,
             },
+            NodeCommand::SendMessage(body) => Input::Messages(std::slice::from_ref(body)),
             NodeCommand::Record(record) => Input::Record(record),
             NodeCommand::Identity(identity) => {
                 Input::Identity(Arc::new(Identity::decode(identity)?))
@@ -179,6 +204,7 @@ impl Node {
                 self.disk.take_snapshot(*event_index);
                 return Ok(());
             }
+            NodeCommand::Datagram(_) => unreachable!("only real processes send datagrams"),
             // A protocol reads the wall clock only when it starts, and `Start` has the offset.
             NodeCommand::SetWallClockOffset { .. } => return Ok(()),
         };
@@ -188,10 +214,13 @@ impl Node {
             {
                 backlog
                     .items
-                    .push(NodeInput::Command(Box::new(command.clone())));
+                    .push(NodeInput::Command(link, Box::new(command.clone())));
             }
         } else if let Some(process) = &mut self.process {
             process.handle_input(now, input);
+            if let (NodeCommand::Gnss(_), Some(health)) = (command, environment.device_health) {
+                process.handle_input(now, Input::Health(health));
+            }
         }
         Ok(())
     }
@@ -224,12 +253,26 @@ impl Node {
                 )
             })
             .transpose()?;
-        self.process = Some(Process::new(
-            rogue::wrap(environment.factory.clone(), boot),
+        let factory = environment.factory.clone();
+        let protocol = match &start.second_radio {
+            None => rogue::wrap(factory, boot),
+            Some(second) => {
+                let first = rogue::wrap(factory, boot.clone());
+                Box::new(DualRadioNode::new(first, boot, second.net.clone()))
+            }
+        };
+        let second_index = start.second_radio.as_ref().map(|second| second.radio);
+        let process = self.process.insert(Process::new(
+            protocol,
+            [self.radio].into_iter().chain(second_index),
             clock_origin,
             feed,
             environment.radio,
         ));
+        if start.backhaul.is_some() {
+            let has_radio = start.has_radio;
+            process.handle_input(now, Input::BackhaulStarted { has_radio });
+        }
         Ok(())
     }
 

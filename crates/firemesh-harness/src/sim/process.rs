@@ -8,7 +8,7 @@ use firemesh_check::record::FeedWriter;
 use firemesh_log::{VerifyJob, take_modelled_time};
 use firemesh_node::radio::pacer::Pacer;
 use firemesh_proto::{Input, Output, Protocol, StateFile};
-use firemesh_types::{FrameType, LinkId, Monotonic, RadioProfile};
+use firemesh_types::{BackhaulRequest, ConnectionId, FrameType, LinkId, Monotonic, RadioProfile};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -32,14 +32,13 @@ pub struct Process {
     clock_origin: Monotonic,
     /// `None` for a thief.
     feed: Option<FeedWriter>,
-    /// `Some` on an IP radio.
-    pacer: Option<Pacer<FrameType>>,
+    /// By link.
+    radios: Vec<Radio>,
     next_poll: Duration,
     /// Until then the protocol thread does the work whose results the simulated nodes share.
     busy_until: Duration,
     /// Frames that the radio has not reported as sent.
     queued_frame_count: usize,
-    dwell_index: Option<u64>,
     receive_time: Duration,
     outputs: Vec<Output>,
     /// Stores and loads with their completion times. They complete in order.
@@ -47,12 +46,20 @@ pub struct Process {
     verifier: Verifier,
 }
 
+struct Radio {
+    index: usize,
+    /// `Some` on an IP radio.
+    pacer: Option<Pacer<FrameType>>,
+    dwell_index: Option<u64>,
+}
+
 /// What a process uses of its node and of the run.
 pub struct Host<'a> {
     pub environment: &'a Environment,
     pub disk: &'a mut Disk,
     pub rng: &'a mut ChaCha8Rng,
-    pub outbox: &'a mut Vec<(Duration, NodeOutput)>,
+    pub outbox: &'a mut Vec<(Duration, usize, NodeOutput)>,
+    pub backhaul_outbox: &'a mut Vec<(Duration, ConnectionId, BackhaulRequest)>,
 }
 
 enum DiskRequest {
@@ -71,6 +78,7 @@ struct Verifier {
 impl Process {
     pub fn new(
         protocol: Box<dyn Protocol>,
+        radio_indexes: impl Iterator<Item = usize>,
         clock_origin: Monotonic,
         feed: Option<FeedWriter>,
         radio: RadioProfile,
@@ -79,11 +87,14 @@ impl Process {
             protocol,
             clock_origin,
             feed,
-            pacer: (!radio.has_send_reports).then(|| Pacer::new(radio)),
+            radios: Vec::from_iter(radio_indexes.map(|index| Radio {
+                index,
+                pacer: (!radio.has_send_reports).then(|| Pacer::new(radio)),
+                dwell_index: None,
+            })),
             next_poll: Duration::ZERO,
             busy_until: Duration::ZERO,
             queued_frame_count: 0,
-            dwell_index: None,
             receive_time: Duration::ZERO,
             outputs: Vec::new(),
             disk_requests: VecDeque::new(),
@@ -93,8 +104,8 @@ impl Process {
 
     /// Hands over an input. Its outputs are carried out by the next [`Process::run`].
     pub fn handle_input(&mut self, now: Duration, input: Input<'_>) {
-        if let Input::Dwell(_, index) = input
-            && self.dwell_index.replace(index) == Some(index)
+        if let Input::Dwell(link, index) = input
+            && self.get_radio(link).dwell_index.replace(index) == Some(index)
         {
             return;
         }
@@ -163,7 +174,9 @@ impl Process {
             self.apply_output(now, output, host)?;
         }
         SPARE_OUTPUTS.set(outputs);
-        self.release_frames(now, host);
+        for link in (0..self.radios.len() as u8).map(LinkId) {
+            self.release_frames(now, link, host);
+        }
         self.receive_time = match self.queued_frame_count {
             0 => now + self.protocol.get_receive_delay(),
             _ => now,
@@ -187,22 +200,28 @@ impl Process {
         result
     }
 
-    fn release_frames(&mut self, now: Duration, host: &mut Host<'_>) {
-        let Some(pacer) = &mut self.pacer else {
+    fn get_radio(&mut self, link: LinkId) -> &mut Radio {
+        &mut self.radios[usize::from(link.0)]
+    }
+
+    fn release_frames(&mut self, now: Duration, link: LinkId, host: &mut Host<'_>) {
+        let clock = self.clock_origin + now;
+        let Radio {
+            index,
+            pacer: Some(pacer),
+            ..
+        } = self.get_radio(link)
+        else {
             return;
         };
-        let clock = self.clock_origin + now;
         let outcome = pacer.release_frames(clock, |frame, frame_type| {
-            (host.outbox).push((now, NodeOutput::Transmit { frame, frame_type }))
+            (host.outbox).push((now, *index, NodeOutput::Transmit { frame, frame_type }))
         });
         if let Some(next_flush) = outcome.next_flush {
             self.next_poll = self.next_poll.min(now + (next_flush - clock));
         }
         if outcome.sent_frame_count > 0 {
-            self.handle_input(
-                now,
-                Input::FramesSent(LinkId::PRIMARY, outcome.sent_frame_count),
-            );
+            self.handle_input(now, Input::FramesSent(link, outcome.sent_frame_count));
             // A protocol that answers each refusal with another frame must not stop time.
             self.next_poll = now + MIN_POLL_INTERVAL;
         }
@@ -221,17 +240,33 @@ impl Process {
         self.queued_frame_count += usize::from(matches!(output, Output::Transmit { .. }));
         match output {
             Output::Transmit {
-                frame, frame_type, ..
-            } => match &mut self.pacer {
-                Some(pacer) => pacer.push_frame(frame, frame_type),
-                None => (host.outbox).push((now, NodeOutput::Transmit { frame, frame_type })),
-            },
-            Output::LoadHopKey(_, key) | Output::LoadFallbackHopKey(_, key) => {
-                host.outbox.push((now, NodeOutput::LoadHopKey(key)))
+                link,
+                frame,
+                frame_type,
+            } => {
+                let radio = self.get_radio(link);
+                match &mut radio.pacer {
+                    Some(pacer) => pacer.push_frame(frame, frame_type),
+                    None => (host.outbox).push((
+                        now,
+                        radio.index,
+                        NodeOutput::Transmit { frame, frame_type },
+                    )),
+                }
             }
+            Output::LoadHopKey(link, key) | Output::LoadFallbackHopKey(link, key) => host
+                .outbox
+                .push((now, self.get_radio(link).index, NodeOutput::LoadHopKey(key))),
             // A simulated node polls on time, and so loads each key itself.
             Output::ScheduleHopKeys(..) => {}
-            Output::Harness(message) => host.outbox.push((now, NodeOutput::Harness(message))),
+            Output::MessageReply(_) => {}
+            // The daemon fills the history, and no simulated node does.
+            Output::BackhaulPeer(..) | Output::HistoryFrame(..) => {}
+            Output::Backhaul(id, request) => host.backhaul_outbox.push((now, id, request)),
+            Output::Harness(message) => {
+                host.outbox
+                    .push((now, self.radios[0].index, NodeOutput::Harness(message)))
+            }
             Output::Store { file, bytes } => {
                 host.disk.begin_store(file, bytes);
                 self.queue_disk_request(

@@ -5,7 +5,6 @@ use firemesh_check::Clause;
 use crate::support::{assert_only_known_violations, simulate_text};
 
 #[test]
-#[should_panic(expected = "the deaf crew is late")]
 fn a_deaf_crew_is_shown_by_every_node() {
     let report = simulate_text(
         r#"

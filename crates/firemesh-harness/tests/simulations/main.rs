@@ -1,12 +1,15 @@
 //! Whole fleets in the simulator. Cargo runs one test binary at a time, so these share one.
 
+mod backhaul;
 mod catch_up;
 mod deaf_units;
 mod frame_trace;
 mod invariants;
 mod key_change_loss;
 mod keys_and_restarts;
+mod late_sources;
 mod long_slots;
+mod messages;
 mod near_units;
 mod overload;
 mod partial_roster;

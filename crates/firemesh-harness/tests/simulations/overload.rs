@@ -78,7 +78,7 @@ fn a_fleet_that_starts_crews_first_is_on_time_once_its_drones_run() {
         drones.concat()
     );
     let reports = simulate_seeds(148 * BITRATE_PER_UNIT_BPS, &script, &[LateUpdate]);
-    assert_recovery(&reports, 10, &[(1, 14), (2, 13), (3, 18), (4, 44)]);
+    assert_recovery(&reports, 10, &[(1, 13), (2, 13), (3, 13)]);
 }
 
 /// Twenty radios with full queues leave each other radio a twentieth of the airtime at most.

@@ -4,11 +4,27 @@ use std::fmt::Write;
 
 use firemesh_types::{Fix, Trust, UnitProfile, UnixMs};
 
-use super::{CotStyle, UNKNOWN_M, append_point, escape_text, format_event_start};
+use super::{CotStyle, ORIGIN_ELEMENT, UNKNOWN_M, append_point, escape_text, format_event_start};
 
 const GEOFENCE_BREACH_TYPE: &str = "b-a-g";
 const CUSTOM_ALARM_TYPE: &str = "b-a-o-c";
-const CANCELLATION_TYPE: &str = "b-a-o-can";
+const DISTRESS_TYPE: &str = "b-a-o-tbl";
+pub(super) const CANCELLATION_TYPE: &str = "b-a-o-can";
+/// The beacons that a user can switch on in ATAK, with their titles. A geofence breach is automatic.
+pub(super) const EMERGENCY_TYPES: [(&str, &str); 4] = [
+    (DISTRESS_TYPE, "911 Alert"),
+    ("b-a-o-pan", "Ring The Bell"),
+    ("b-a-o-opn", "In Contact"),
+    (CUSTOM_ALARM_TYPE, "Custom"),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AlarmType {
+    /// ATAK's "911 Alert".
+    Distress,
+    GeofenceBreach,
+    Custom,
+}
 
 #[derive(Clone, Debug)]
 pub struct CotAlert {
@@ -19,7 +35,7 @@ pub struct CotAlert {
     /// The callsigns.
     pub subject: String,
     pub details: String,
-    pub is_geofence_breach: bool,
+    pub alarm_type: AlarmType,
 }
 
 impl CotStyle {
@@ -32,9 +48,10 @@ impl CotStyle {
         fix: Option<Fix>,
         [now_ms, stale_ms]: [UnixMs; 2],
     ) -> String {
-        let event_type = match alert.is_geofence_breach {
-            true => GEOFENCE_BREACH_TYPE,
-            false => CUSTOM_ALARM_TYPE,
+        let event_type = match alert.alarm_type {
+            AlarmType::Distress => DISTRESS_TYPE,
+            AlarmType::GeofenceBreach => GEOFENCE_BREACH_TYPE,
+            AlarmType::Custom => CUSTOM_ALARM_TYPE,
         };
         let mut event = self.format_alert_start(alert, event_type, fix, [now_ms, stale_ms]);
         let [unit_uid, unit_type, title, subject, details] = [
@@ -51,7 +68,7 @@ impl CotStyle {
             "<detail><link uid=\"{unit_uid}\" type=\"{unit_type}\" relation=\"p-p\"/>\
              <contact callsign=\"{title}: {subject}\"/>\
              <emergency type=\"{title}\">{subject}</emergency>\
-             <remarks>{details}</remarks></detail></event>"
+             <remarks>{details}</remarks><{ORIGIN_ELEMENT}/></detail></event>"
         );
         event
     }
@@ -65,7 +82,9 @@ impl CotStyle {
     ) -> String {
         let event = self.format_alert_start(alert, CANCELLATION_TYPE, fix, times_ms);
         let text = escape_text(&format!("{}: {}", alert.title, alert.subject));
-        format!("{event}<detail><emergency cancel=\"true\">{text}</emergency></detail></event>")
+        format!(
+            "{event}<detail><emergency cancel=\"true\">{text}</emergency><{ORIGIN_ELEMENT}/></detail></event>"
+        )
     }
 
     fn format_alert_start(

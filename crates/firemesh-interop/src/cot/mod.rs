@@ -1,14 +1,21 @@
 //! Cursor-on-Target (CoT) 2.0 events, as TAK clients read them.
 
 mod alert;
+mod chat;
+mod input;
 mod perimeter;
+mod zone;
 
 use std::fmt::{Display, Write};
 
 use firemesh_types::{Fix, PictureEntry, Trust, UnitKind, UnitProfile, UnixMs};
 use serde::Deserialize;
 
-pub use self::alert::CotAlert;
+pub use self::alert::{AlarmType, CotAlert};
+pub use self::chat::{CHAT_ROOM, CotChat, LEGACY_CHAT_ROOM};
+pub use self::input::{ClientEvent, EventContent, EventError, EventReader, MAX_EVENT_BYTES};
+pub use self::zone::CotDrawing;
+use crate::adsb::AdsbTrack;
 use crate::time::format_time;
 use crate::velocity::to_course_and_speed;
 use crate::xml::escape_text;
@@ -16,7 +23,10 @@ use crate::xml::escape_text;
 const XML_DECLARATION: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\" standalone=\"yes\"?>\n";
 /// CoT's value for an unknown height or error.
 const UNKNOWN_M: f64 = 9_999_999.0;
-const PING_TYPE: &[u8] = b"t-x-c-t";
+/// An air track of unknown affiliation.
+const ADSB_TYPE: &str = "a-u-A";
+/// Marks the events that a node would otherwise take for a user's, if a client sent them back.
+const ORIGIN_ELEMENT: &str = "__firemesh";
 
 /// How units appear in a TAK client.
 #[derive(Clone, Debug, Deserialize)]
@@ -26,6 +36,8 @@ pub struct CotStyle {
     pub uid_prefix: String,
     pub crew_type: String,
     pub drone_type: String,
+    pub aircraft_type: String,
+    pub repeater_type: String,
     pub stale_after_s: u16,
 }
 
@@ -35,6 +47,8 @@ impl Default for CotStyle {
             uid_prefix: "firemesh".into(),
             crew_type: "a-f-G-U-C".into(),
             drone_type: "a-f-A-M-H-Q".into(),
+            aircraft_type: "a-f-A-C".into(),
+            repeater_type: "a-f-G-I-U-T".into(),
             stale_after_s: 10,
         }
     }
@@ -79,14 +93,42 @@ impl CotStyle {
         Some(event)
     }
 
+    /// Returns the event for an aircraft that the unit `reporter` has heard on ADS-B.
+    /// Tracks of one address that disagree differ in `rank`, which starts at 0.
+    pub fn encode_adsb_track(
+        &self,
+        track: &AdsbTrack,
+        rank: usize,
+        reporter: &str,
+        now_ms: UnixMs,
+    ) -> String {
+        let time_ms = now_ms.saturating_sub_unsigned(track.age_ms);
+        let stale_ms = now_ms.max(time_ms + i64::from(self.stale_after_s) * 1000);
+        let uid = match rank {
+            0 => self.format_uid(format_args!("adsb-{}", track.address)),
+            _ => self.format_uid(format_args!("adsb-{}-{rank}", track.address)),
+        };
+        let mut event = format_event_start(&uid, ADSB_TYPE, [time_ms, now_ms, stale_ms]);
+        let label = format!("{} [ADS-B via {reporter}]", track.format_name());
+        append_position(&mut event, &track.fix, &label, true);
+        event
+    }
+
+    /// Returns whether `uid` is one that this style gives to events.
+    pub fn is_own_uid(&self, uid: &str) -> bool {
+        (uid.strip_prefix(&self.uid_prefix)).is_some_and(|suffix| suffix.starts_with('-'))
+    }
+
     fn format_uid(&self, suffix: impl Display) -> String {
         format!("{}-{suffix}", self.uid_prefix)
     }
 
     fn format_unit_type(&self, kind: UnitKind, trust: Trust) -> String {
         let event_type = match kind {
-            UnitKind::Crew => &self.crew_type,
+            UnitKind::Crew | UnitKind::Viewer => &self.crew_type,
             UnitKind::Drone => &self.drone_type,
+            UnitKind::Aircraft => &self.aircraft_type,
+            UnitKind::Repeater => &self.repeater_type,
         };
         match Vec::from_iter(event_type.splitn(3, '-'))[..] {
             // The affiliation "unknown" changes the symbol's shape as well as its colour.
@@ -96,27 +138,18 @@ impl CotStyle {
     }
 }
 
-/// Finds the pings in a client's stream, however reads divide it.
-#[derive(Debug, Default)]
-pub struct PingCounter {
-    /// The end of the earlier bytes, which is too short to hold a ping.
-    tail: Vec<u8>,
-}
-
-impl PingCounter {
-    /// Returns the number of pings that the stream's next `bytes` complete.
-    pub fn count_pings(&mut self, bytes: &[u8]) -> usize {
-        self.tail.extend_from_slice(bytes);
-        let windows = self.tail.windows(PING_TYPE.len());
-        let ping_count = windows.filter(|&window| window == PING_TYPE).count();
-        (self.tail).drain(..self.tail.len().saturating_sub(PING_TYPE.len() - 1));
-        ping_count
-    }
-}
-
 /// Returns the answer to a ping. Without it ATAK disconnects from an idle stream after 25 s.
 pub fn encode_pong(now_ms: UnixMs) -> String {
-    let mut event = format_event_start("takPong", "t-x-c-t-r", [now_ms, now_ms, now_ms + 20_000]);
+    encode_control_event("takPong", "t-x-c-t-r", now_ms)
+}
+
+/// Returns the event that a server answers with a pong, and passes to no one.
+pub fn encode_ping(now_ms: UnixMs) -> String {
+    encode_control_event("firemesh-ping", input::PING_TYPE, now_ms)
+}
+
+fn encode_control_event(uid: &str, event_type: &str, now_ms: UnixMs) -> String {
+    let mut event = format_event_start(uid, event_type, [now_ms, now_ms, now_ms + 20_000]);
     append_point(&mut event, 0.0, 0.0, UNKNOWN_M);
     event + "</event>"
 }

@@ -5,7 +5,8 @@ use firemesh_types::{Perimeter, PerimeterVertex, UnixMs};
 use super::{CotStyle, UNKNOWN_M, append_point, escape_text, format_event_start};
 use crate::time::try_format_time;
 
-const SHAPE_TYPE: &str = "u-d-f";
+pub(super) const SHAPE_TYPE: &str = "u-d-f";
+pub(super) const DELETION_TYPE: &str = "t-x-d-d";
 const VALIDITY_MS: UnixMs = 24 * 3600 * 1000;
 /// Red, as signed ARGB.
 const STROKE_COLOR: i32 = 0xFF_FF_00_00_u32 as i32;
@@ -65,15 +66,7 @@ impl CotStyle {
 
     /// Returns the event that removes a shape of an earlier perimeter.
     pub fn encode_shape_deletion(&self, shape_index: usize, now_ms: UnixMs) -> String {
-        let uid = self.format_shape_uid(shape_index);
-        let times_ms = [now_ms, now_ms, now_ms + VALIDITY_MS];
-        let mut event = format_event_start(&format!("{uid}-delete"), "t-x-d-d", times_ms);
-        append_point(&mut event, 0.0, 0.0, UNKNOWN_M);
-        format!(
-            "{event}<detail><link uid=\"{}\" relation=\"none\" type=\"{SHAPE_TYPE}\"/>\
-             <__forcedelete/></detail></event>",
-            escape_text(&uid)
-        )
+        encode_deletion(&self.format_shape_uid(shape_index), SHAPE_TYPE, now_ms)
     }
 
     fn format_shape_start(&self, index: usize, vertex: &PerimeterVertex, now_ms: UnixMs) -> String {
@@ -89,7 +82,18 @@ impl CotStyle {
     }
 }
 
-fn format_link(vertex: &PerimeterVertex) -> String {
+pub(super) fn encode_deletion(uid: &str, event_type: &str, now_ms: UnixMs) -> String {
+    let times_ms = [now_ms, now_ms, now_ms + VALIDITY_MS];
+    let mut event = format_event_start(&format!("{uid}-delete"), DELETION_TYPE, times_ms);
+    append_point(&mut event, 0.0, 0.0, UNKNOWN_M);
+    format!(
+        "{event}<detail><link uid=\"{}\" relation=\"none\" type=\"{event_type}\"/>\
+         <__forcedelete/></detail></event>",
+        escape_text(uid)
+    )
+}
+
+pub(super) fn format_link(vertex: &PerimeterVertex) -> String {
     let [longitude_deg, latitude_deg] = vertex.to_degrees();
     format!("<link point=\"{latitude_deg:.5},{longitude_deg:.5}\"/>")
 }

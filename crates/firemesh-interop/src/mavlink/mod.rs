@@ -1,6 +1,8 @@
 //! MAVLink: an autopilot's position in, and traffic reports out.
 
+mod battery;
 mod estimate;
+mod flight;
 mod height_drift;
 mod monitor;
 mod position;
@@ -11,14 +13,19 @@ mod vehicles;
 use mavlink::dialects::common::{HEARTBEAT_DATA, MavAutopilot, MavState, MavType};
 use mavlink::{MAVLinkV2MessageRaw, MavHeader};
 
+pub use battery::BatteryMonitor;
 pub use estimate::{Estimate, decode_estimate};
+pub use flight::{FlightMonitor, FlightPhase};
 pub use mavlink::MavlinkReader;
 pub use mavlink::dialects::common::MavMessage;
 pub use mavlink::error::MessageReadError;
 pub use monitor::{AutopilotMonitor, MessageSource};
 pub use position::MavlinkDecoder;
 pub use streams::StreamRequester;
-pub use traffic::{make_adsb_vehicle, make_pilot_warning, make_traffic_warning};
+pub use traffic::{
+    decode_adsb_vehicle, get_compass_point, make_adsb_profile, make_adsb_vehicle,
+    make_pilot_warning, make_traffic_warning,
+};
 
 /// `MAV_COMP_ID_ADSB`: the node is a traffic receiver on board the vehicle.
 const OWN_COMPONENT_ID: u8 = 156;

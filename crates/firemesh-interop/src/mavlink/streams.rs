@@ -124,16 +124,7 @@ impl StreamRequester {
         };
         let requests = (STREAMS.into_iter().zip(self.message_counts))
             .filter(|&((id, interval), count)| is_slow(interval, count) && is_needed(id, count))
-            .map(|((id, interval), _)| {
-                MavMessage::COMMAND_LONG(COMMAND_LONG_DATA {
-                    command: MavCmd::MAV_CMD_SET_MESSAGE_INTERVAL,
-                    param1: id as f32,
-                    param2: interval.as_micros() as f32,
-                    target_system: self.system_id,
-                    target_component: AUTOPILOT_COMPONENT_ID,
-                    ..COMMAND_LONG_DATA::default()
-                })
-            })
+            .map(|((id, interval), _)| make_stream_request(self.system_id, id, interval))
             .collect();
         let [position_count, raw_count, time_count, second_raw_count] = self.message_counts;
         let is_heard = (self.last_message_at).is_some_and(|time| now - time <= MAX_MESSAGE_GAP);
@@ -164,4 +155,19 @@ impl StreamRequester {
         };
         requests
     }
+}
+
+pub(super) fn make_stream_request(
+    system_id: u8,
+    message_id: u32,
+    interval: Duration,
+) -> MavMessage {
+    MavMessage::COMMAND_LONG(COMMAND_LONG_DATA {
+        command: MavCmd::MAV_CMD_SET_MESSAGE_INTERVAL,
+        param1: message_id as f32,
+        param2: interval.as_micros() as f32,
+        target_system: system_id,
+        target_component: AUTOPILOT_COMPONENT_ID,
+        ..COMMAND_LONG_DATA::default()
+    })
 }

@@ -1,15 +1,24 @@
-//! Other drones as ADSB_VEHICLE reports.
+//! ADSB_VEHICLE reports: other aircraft for an autopilot, and those of its own receiver.
 
-use firemesh_types::{Fix, UnitProfile};
+use std::time::Duration;
+
+use firemesh_types::{Fix, UnitId, UnitKind, UnitProfile};
 use mavlink::dialects::common::{
     ADSB_VEHICLE_DATA, AdsbAltitudeType, AdsbEmitterType, AdsbFlags, MavMessage, MavSeverity,
     STATUSTEXT_DATA,
 };
 
-use crate::velocity::to_course_and_speed;
+use crate::adsb::{
+    AdsbAddress, AdsbHeight, AdsbReport, AdsbTrack, PRESSURE_HEIGHT_ERROR_M, clean_callsign,
+};
+use crate::velocity::{to_course_and_speed, to_ground_velocity_mps};
 
 /// A unit's address is this plus its roster index. ArduPilot refuses addresses over 24 bits.
 const ICAO_ADDRESS_BASE: u32 = 0xF0_0000;
+/// Unit ids from this one on stand for ADS-B aircraft, and are above those of any roster.
+const FIRST_ADSB_UNIT: u16 = 0x8000;
+/// MAVLink's GNSS height is above sea level, and no geoid is much farther from the ellipsoid.
+const MAX_GEOID_SEPARATION_M: f64 = 100.0;
 const CALLSIGN_LENGTH: usize = 8;
 const COMPASS_POINTS: [&str; 8] = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
 
@@ -56,10 +65,63 @@ pub fn make_adsb_vehicle(
         hor_velocity: (speed_mps * 100.0).round() as u16,
         ver_velocity: (position.climb_mps.unwrap_or(0.0) * 100.0).round() as i16,
         callsign: shorten_callsign(&profile.callsign).as_str().into(),
-        emitter_type: AdsbEmitterType::ADSB_EMITTER_TYPE_UAV,
+        // PX4 keeps a wider radius around every other type.
+        emitter_type: match profile.kind {
+            UnitKind::Aircraft => AdsbEmitterType::ADSB_EMITTER_TYPE_LIGHT,
+            _ => AdsbEmitterType::ADSB_EMITTER_TYPE_UAV,
+        },
         tslc: u8::try_from(age_ms.div_ceil(1000)).unwrap_or(u8::MAX),
         flags,
         squawk: 0,
+    })
+}
+
+/// Gives `track` an address in the node's range, so that it overwrites none of the autopilot's own
+/// tracks, and is recognized when the autopilot sends it back.
+pub fn make_adsb_profile(track: &AdsbTrack) -> UnitProfile {
+    UnitProfile {
+        unit: UnitId(FIRST_ADSB_UNIT | track.address.0 as u16),
+        callsign: track.format_name(),
+        kind: UnitKind::Aircraft,
+    }
+}
+
+/// Returns `None` for a report that a node has made. ArduPilot streams those with its own.
+pub fn decode_adsb_vehicle(message: &MavMessage) -> Option<AdsbReport> {
+    let MavMessage::ADSB_VEHICLE(data) = message else {
+        return None;
+    };
+    let has = |flags| data.flags.contains(flags);
+    let is_real = data.ICAO_address & !u32::from(u16::MAX) != ICAO_ADDRESS_BASE
+        && !has(AdsbFlags::ADSB_FLAGS_SIMULATED);
+    let has_height = has(AdsbFlags::ADSB_FLAGS_VALID_ALTITUDE) && data.altitude != i32::MAX;
+    let has_velocity = has(AdsbFlags::ADSB_FLAGS_VALID_VELOCITY) && data.hor_velocity != u16::MAX;
+    let has_heading = has(AdsbFlags::ADSB_FLAGS_VALID_HEADING) && data.heading != u16::MAX;
+    let has_climb =
+        has(AdsbFlags::ADSB_FLAGS_VERTICAL_VELOCITY_VALID) && data.ver_velocity != i16::MAX;
+    let course_deg = has_heading.then_some(f64::from(data.heading) / 100.0);
+    is_real.then(|| AdsbReport {
+        address: AdsbAddress(data.ICAO_address),
+        callsign: (data.callsign.to_str().ok().and_then(clean_callsign))
+            .filter(|_| has(AdsbFlags::ADSB_FLAGS_VALID_CALLSIGN)),
+        position_deg: has(AdsbFlags::ADSB_FLAGS_VALID_COORDS)
+            .then(|| [data.lat, data.lon].map(|steps| f64::from(steps) / 1e7)),
+        height: has_height.then(|| AdsbHeight {
+            metres: f64::from(data.altitude) / 1000.0,
+            error_m: match data.altitude_type {
+                AdsbAltitudeType::ADSB_ALTITUDE_TYPE_GEOMETRIC => MAX_GEOID_SEPARATION_M,
+                _ => PRESSURE_HEIGHT_ERROR_M,
+            },
+        }),
+        ground_velocity_mps: to_ground_velocity_mps(
+            f64::from(data.hor_velocity) / 100.0,
+            course_deg,
+        )
+        .filter(|_| has_velocity),
+        climb_mps: has_climb.then_some(f64::from(data.ver_velocity) / 100.0),
+        is_on_ground: None,
+        age: Duration::from_secs(data.tslc.into()),
+        is_from_autopilot: true,
     })
 }
 
@@ -71,11 +133,20 @@ pub fn make_traffic_warning(
     cause: &str,
 ) -> MavMessage {
     let (bearing_centidegrees, distance_m) = to_course_and_speed(own_fix.compute_offset_m(fix));
-    let direction = COMPASS_POINTS[(usize::from(bearing_centidegrees) + 2250) / 4500 % 8];
+    let direction = get_compass_point(f64::from(bearing_centidegrees) / 100.0);
     let callsign = shorten_callsign(&profile.callsign);
+    let kind = match profile.kind {
+        UnitKind::Aircraft => "Aircraft",
+        _ => "Drone",
+    };
     make_pilot_warning(&format!(
-        "Drone {callsign} {cause}, {distance_m:.0}m {direction}"
+        "{kind} {callsign} {cause}, {distance_m:.0}m {direction}"
     ))
+}
+
+/// `bearing_deg` is from 0 to 360.
+pub fn get_compass_point(bearing_deg: f64) -> &'static str {
+    COMPASS_POINTS[(bearing_deg / 45.0).round() as usize % 8]
 }
 
 /// Returns a STATUSTEXT with the first 50 bytes of `text`.

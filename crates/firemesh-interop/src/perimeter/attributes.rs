@@ -4,10 +4,11 @@
 use std::borrow::Cow;
 
 use firemesh_types::UnixMs;
-use geo::LineString;
+use geo::{Coord, LineString};
 use jiff::Timestamp;
 use jiff::fmt::rfc2822;
 
+use super::drawing::Drawing;
 use super::labels::{
     HEAT_PERIMETER_PHRASE, HEAT_PHRASES, OBSCURED_PHRASES, contains_phrase, has_fire_word,
     is_fire_category, is_layer_label, is_obscured_label, is_other_area, may_be_other_area,
@@ -41,6 +42,8 @@ const CATEGORY_KEYS: [&str; 5] = [
     "FEATURE_CA",
 ];
 const DELETION_KEYS: [&str; 2] = ["poly_DeleteThis", "DeleteThis"];
+const STATUS_KEYS: [&str; 3] = ["poly_FeatureStatus", "FeatureStatus", "FeatureSta"];
+const VISIBILITY_KEYS: [&str; 2] = ["poly_IsVisible", "IsVisible"];
 /// `poly_DateCurrent` is not listed: it is the time of the last edit, which can be months later.
 const MAPPED_TIME_KEYS: [&str; 2] = ["poly_PolygonDateTime", "PolygonDateTime"];
 /// A key with one of these names who manages or has mapped the ground, and not what a shape is.
@@ -112,6 +115,27 @@ impl<'a> Attributes<'a> {
         }
     }
 
+    pub fn to_drawing(&self, rings: Vec<LineString>, paths: Vec<Vec<Coord>>) -> Drawing {
+        let copy_value = |keys: &[&str]| self.find_value(keys).map(str::to_owned);
+        Drawing {
+            title: copy_value(&TITLE_KEYS),
+            category: copy_value(&["kind"]).or_else(|| copy_value(&CATEGORY_KEYS)),
+            folder: copy_value(&[FOLDER_KEY]),
+            radius_m: copy_value(&["radius_m"]),
+            is_deleted: self.is_deleted(),
+            is_unapproved: (self.iter_values(&STATUS_KEYS))
+                .any(|value| !value.eq_ignore_ascii_case("approved"))
+                || (self.iter_values(&VISIBILITY_KEYS))
+                    .any(|value| value.eq_ignore_ascii_case("no")),
+            rings,
+            paths,
+        }
+    }
+
+    fn is_deleted(&self) -> bool {
+        (self.iter_values(&DELETION_KEYS)).any(|value| contains_phrase(value, &["yes"]))
+    }
+
     /// The more a feature says that it is a fire, the fewer of its attributes can contradict that.
     fn find_exclusion(&self, is_heat_layer: bool) -> Option<Exclusion> {
         let category = self.find_value(&CATEGORY_KEYS);
@@ -124,7 +148,7 @@ impl<'a> Attributes<'a> {
             }
             _ => {}
         }
-        if (self.iter_values(&DELETION_KEYS)).any(|value| contains_phrase(value, &["yes"])) {
+        if self.is_deleted() {
             return Some(Exclusion::Deleted);
         }
         let (title, folder) = (self.find_value(&TITLE_KEYS), self.find_value(&[FOLDER_KEY]));

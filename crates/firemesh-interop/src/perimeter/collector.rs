@@ -3,6 +3,7 @@
 use geo::{Coord, LineString};
 
 use super::attributes::Attributes;
+use super::drawing::Drawing;
 use super::{Feature, ImportError, PerimeterFile};
 
 /// Of the whole file. 256 MiB of published coordinates are about 10 million vertices.
@@ -14,7 +15,11 @@ const MAX_RING_COUNT: usize = 2_000_000;
 #[derive(Default)]
 pub(super) struct Collector {
     pub ignored_geometry_count: usize,
+    /// If it is set, it takes each feature in place of `features`, with its points and lines.
+    pub drawings: Option<Vec<Drawing>>,
     features: Vec<Feature>,
+    /// The points and lines of the feature that is being read.
+    paths: Vec<Vec<Coord>>,
     /// Of the feature and of the ring that are being read.
     rings: Vec<LineString>,
     vertices: Vec<Coord>,
@@ -43,8 +48,21 @@ impl Collector {
         Ok(())
     }
 
+    pub fn finish_path(&mut self) -> Result<(), ImportError> {
+        increment_count(&mut self.ring_count, MAX_RING_COUNT, "points and lines")?;
+        self.paths.push(std::mem::take(&mut self.vertices));
+        Ok(())
+    }
+
     pub fn finish_feature(&mut self, attributes: &Attributes) -> Result<(), ImportError> {
         increment_count(&mut self.feature_count, MAX_FEATURE_COUNT, "features")?;
+        if let Some(drawings) = &mut self.drawings {
+            let (rings, paths) = (self.rings.split_off(0), self.paths.split_off(0));
+            if !rings.is_empty() || !paths.is_empty() {
+                drawings.push(attributes.to_drawing(rings, paths));
+            }
+            return Ok(());
+        }
         let feature = attributes.to_feature(std::mem::take(&mut self.rings));
         self.has_heat_layer |= feature.layer_name.is_some();
         if !feature.rings.is_empty() {

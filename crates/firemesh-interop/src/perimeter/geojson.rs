@@ -47,8 +47,10 @@ enum ObjectType {
     GeometryCollection,
     Polygon,
     MultiPolygon,
-    #[serde(alias = "MultiPoint", alias = "LineString", alias = "MultiLineString")]
     Point,
+    MultiPoint,
+    LineString,
+    MultiLineString,
 }
 
 pub fn parse(text: &str, collector: &mut Collector) -> Result<(), ImportError> {
@@ -180,14 +182,30 @@ fn read_geometry(
                 read_geometry(&member, depth + 1, collector)
             })
         }
-        ObjectType::Point => {
-            collector.ignored_geometry_count += 1;
-            Ok(())
-        }
         ObjectType::Feature | ObjectType::FeatureCollection => Err(ImportError::GeoJson(
             de::Error::custom("expected a geometry"),
         )),
+        _ if collector.drawings.is_none() => {
+            collector.ignored_geometry_count += 1;
+            Ok(())
+        }
+        ObjectType::Point => read_point(coordinates()?, collector),
+        ObjectType::MultiPoint => visit_items(coordinates()?, |point| read_point(point, collector)),
+        ObjectType::LineString => read_line(coordinates()?, collector),
+        ObjectType::MultiLineString => {
+            visit_items(coordinates()?, |line| read_line(line, collector))
+        }
     }
+}
+
+fn read_point(point: &RawValue, collector: &mut Collector) -> Result<(), ImportError> {
+    collector.add_vertex(Position::deserialize(point)?.0)?;
+    collector.finish_path()
+}
+
+fn read_line(line: &RawValue, collector: &mut Collector) -> Result<(), ImportError> {
+    visit_items(line, |Position(vertex)| collector.add_vertex(vertex))?;
+    collector.finish_path()
 }
 
 fn read_polygon(polygon: &RawValue, collector: &mut Collector) -> Result<(), ImportError> {

@@ -52,6 +52,8 @@ enum Element {
     Name,
     Description,
     LinearRing,
+    /// A `Point` or a `LineString`.
+    Path,
     Coordinates,
     /// `Data` or `SimpleData`, with its key.
     Data(String),
@@ -142,6 +144,7 @@ impl Parser<'_> {
             "coordinates" => Element::Coordinates,
             "Data" | "SimpleData" => Element::Data(read_data_key(start)?),
             "value" => Element::Value,
+            "LineString" | "Point" if self.collector.drawings.is_some() => Element::Path,
             "LineString" | "Point" | "Track" | "Model" if self.placemark.is_some() => {
                 self.collector.ignored_geometry_count += 1;
                 Element::Other
@@ -191,7 +194,12 @@ impl Parser<'_> {
                 attributes.insert(key.clone(), text)?;
             }
             (Element::Coordinates, Some(Element::LinearRing), Some(_)) => {
-                read_ring(text, self.collector)?;
+                read_coordinates(text, self.collector)?;
+                self.collector.finish_ring()?;
+            }
+            (Element::Coordinates, Some(Element::Path), Some(_)) => {
+                read_coordinates(text, self.collector)?;
+                self.collector.finish_path()?;
             }
             _ => {}
         }
@@ -239,7 +247,7 @@ fn read_description(text: &str, attributes: &mut Attributes) -> Result<(), Impor
 }
 
 /// Tuples end at white space, unless that is beside a comma, where some editors put a space.
-fn read_ring(text: &str, collector: &mut Collector) -> Result<(), ImportError> {
+fn read_coordinates(text: &str, collector: &mut Collector) -> Result<(), ImportError> {
     let (mut tuple, mut words) = (String::new(), text.split_whitespace().peekable());
     while let Some(word) = words.next() {
         tuple.push_str(word);
@@ -248,7 +256,7 @@ fn read_ring(text: &str, collector: &mut Collector) -> Result<(), ImportError> {
             tuple.clear();
         }
     }
-    collector.finish_ring()
+    Ok(())
 }
 
 /// Reads one tuple, or several that commas join, as in infrared products.

@@ -4,11 +4,12 @@ mod attributes;
 mod collector;
 mod crossings;
 mod datum;
+pub(crate) mod drawing;
 mod geojson;
 mod kml;
 mod kmz;
 mod labels;
-mod outline;
+pub(crate) mod outline;
 mod replacement;
 mod selection;
 mod union;
@@ -183,20 +184,8 @@ impl PerimeterFile {
 
     /// Tells the format from the content. Limits and coordinates are checked in the selection only.
     pub fn parse_selection(bytes: &[u8], selection: Selection) -> Result<Self, ImportError> {
-        if bytes.len() > MAX_FILE_BYTES {
-            return Err(ImportError::FileTooLarge);
-        }
         let mut collector = Collector::default();
-        if bytes.starts_with(b"PK") {
-            kmz::parse(bytes, &mut collector)?;
-        } else {
-            let text = decode_text(bytes);
-            match text.trim_start().chars().next() {
-                Some('{') => geojson::parse(&text, &mut collector)?,
-                Some('<') => kml::parse(&text, &mut collector, &|_| false)?,
-                _ => return Err(ImportError::UnknownFormat),
-            }
-        }
+        collect_features(bytes, &mut collector)?;
         let mut file = collector.into_file();
         (file.features, file.omitted_shapes) =
             selection::select_features(file.features, selection)?;
@@ -336,6 +325,21 @@ impl SimplifiedPerimeter {
             let ring = vertices.iter().map(|vertex| vertex.to_degrees()).collect();
             Polygon::new(ring, Vec::new()).intersects(&Coord::from([longitude_deg, latitude_deg]))
         })
+    }
+}
+
+fn collect_features(bytes: &[u8], collector: &mut Collector) -> Result<(), ImportError> {
+    if bytes.len() > MAX_FILE_BYTES {
+        return Err(ImportError::FileTooLarge);
+    }
+    if bytes.starts_with(b"PK") {
+        return kmz::parse(bytes, collector);
+    }
+    let text = decode_text(bytes);
+    match text.trim_start().chars().next() {
+        Some('{') => geojson::parse(&text, collector),
+        Some('<') => kml::parse(&text, collector, &|_| false),
+        _ => Err(ImportError::UnknownFormat),
     }
 }
 

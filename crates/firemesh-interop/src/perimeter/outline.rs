@@ -24,7 +24,7 @@ const MAX_TOLERANCE_M: f64 = 2000.0;
 const TOLERANCE_FACTOR: f64 = 1.4;
 /// Rounding to the signed resolution moves an edge by under 0.8 m, and so does rounding the points
 /// at which it then crosses another.
-const ROUNDING_MARGIN_M: f64 = 1.6;
+pub(crate) const ROUNDING_MARGIN_M: f64 = 1.6;
 /// Rings of up to this many vertices are united before the search for a tolerance. Satellite
 /// detections are thousands of them, nearly all inside the others' union.
 const MAX_FOOTPRINT_VERTEX_COUNT: usize = 256;
@@ -73,7 +73,7 @@ pub fn fit_outline(
     Err(ImportError::TooComplex(MAX_TOLERANCE_M))
 }
 
-fn simplify_rings(rings: &[LineString], tolerance_m: f64) -> Vec<LineString> {
+pub(crate) fn simplify_rings(rings: &[LineString], tolerance_m: f64) -> Vec<LineString> {
     let simplify_ring = |ring: &LineString| {
         let mut vertices = vec![ring[0]];
         for start_index in (0..ring.0.len()).step_by(SIMPLIFIED_CHUNK_LENGTH) {
@@ -91,7 +91,11 @@ fn simplify_rings(rings: &[LineString], tolerance_m: f64) -> Vec<LineString> {
 ///
 /// Rings are widened as lines, not as areas, so direction, nesting and self-intersection do not
 /// matter. Dropping the holes then fills all that they enclose.
-fn widen_rings(mut rings: Vec<LineString>, radius_m: f64, join: LineJoin<f64>) -> Vec<LineString> {
+pub(crate) fn widen_rings(
+    mut rings: Vec<LineString>,
+    radius_m: f64,
+    join: LineJoin<f64>,
+) -> Vec<LineString> {
     for ring in &mut rings {
         // An open end gives a ring that collapsed to a point or a line a length and round caps.
         ring.0.push(ring[0] + Coord::from([0.05, 0.05]));
@@ -137,13 +141,13 @@ fn resolve_intersections(mut outlines: Vec<Vec<IntPoint<i32>>>) -> Vec<Vec<Perim
 }
 
 /// Metres east and north of an origin. The mapping is linear, so it preserves containment.
-struct Plane {
+pub(crate) struct Plane {
     origin_deg: Coord,
     east_metres_per_degree: f64,
 }
 
 impl Plane {
-    fn new(origin_deg: Coord) -> Self {
+    pub fn new(origin_deg: Coord) -> Self {
         let east_scale = origin_deg.y.to_radians().cos().max(0.01);
         Self {
             origin_deg,
@@ -151,7 +155,7 @@ impl Plane {
         }
     }
 
-    fn project_ring(&self, ring: &LineString) -> LineString {
+    pub fn project_ring(&self, ring: &LineString) -> LineString {
         let project = |vertex: &Coord| {
             let offset_deg = *vertex - self.origin_deg;
             [
@@ -162,18 +166,23 @@ impl Plane {
         ring.coords().map(project).collect()
     }
 
+    pub fn unproject_ring(&self, ring: &LineString) -> LineString {
+        let unproject = |vertex: &Coord| Coord {
+            x: self.origin_deg.x + vertex.x / self.east_metres_per_degree,
+            y: self.origin_deg.y + vertex.y / METRES_PER_DEGREE,
+        };
+        ring.coords().map(unproject).collect()
+    }
+
     /// Omits the closing vertex.
     fn quantize_ring(&self, ring: &LineString) -> Vec<IntPoint<i32>> {
         let to_steps = |degrees: f64, limit_deg: f64| {
             (degrees.clamp(-limit_deg, limit_deg) * COORDINATE_STEPS_PER_DEGREE).round() as i32
         };
         let quantize = |vertex: &Coord| IntPoint {
-            y: to_steps(self.origin_deg.y + vertex.y / METRES_PER_DEGREE, 90.0),
-            x: to_steps(
-                self.origin_deg.x + vertex.x / self.east_metres_per_degree,
-                180.0,
-            ),
+            y: to_steps(vertex.y, 90.0),
+            x: to_steps(vertex.x, 180.0),
         };
-        ring.coords().skip(1).map(quantize).collect()
+        Vec::from_iter(self.unproject_ring(ring).coords().skip(1).map(quantize))
     }
 }

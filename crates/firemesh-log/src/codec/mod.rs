@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use self::cache::decode_cached;
 use self::report::ReportCoder;
 use crate::bits::{BitReader, BitWriter};
+use crate::extension::OrderTable;
 use crate::{
     Bundle, Certificate, HashedUpdate, Link, MAX_BUNDLE_MEMBERS, MAX_RUN_LENGTH, Preamble, Run,
     Seal, Update, aggsig,
@@ -83,23 +84,27 @@ pub fn decode_bundle_slot(bytes: &[u8]) -> Option<Slot> {
 pub fn write_body(mut writer: BitWriter, bundle: &Bundle) -> Vec<u8> {
     let mut coder = ReportCoder::write_area(&mut writer, bundle.runs());
     let mut previous_length = 1;
+    let (mut orders, mut usual_preamble) = (OrderTable::default(), None);
     for run in bundle.runs() {
         let first = &run.updates[0];
-        let is_usual =
-            run.updates.len() == previous_length && run.preamble.is_none() && first.opens_run();
+        let is_usual = run.updates.len() == previous_length
+            && run.preamble == usual_preamble
+            && first.opens_run();
         writer.write_flag(is_usual);
         if !is_usual {
             previous_length = run.updates.len();
             writer.write_unsigned(1, previous_length as u64 - 1);
             writer.write_flag(first.opens_run());
             if first.opens_run() {
-                (run.preamble.as_deref().unwrap_or(&Preamble::default())).write(&mut writer);
+                (run.preamble.as_deref().unwrap_or(&Preamble::default()))
+                    .write(&mut writer, &mut orders);
             } else {
                 writer.write_optional(first.update().previous, |writer, link| {
                     writer.write_unsigned(0, first.slot() - link.slot - 1);
                     writer.write_bytes(&link.hash);
                 });
             }
+            usual_preamble = run.preamble.as_deref().and_then(Preamble::to_successor);
         }
         coder.start_run(&run.certificate);
         for update in &run.updates {
@@ -120,6 +125,7 @@ pub fn read_body(
     let mut coder = ReportCoder::read_area(&mut reader, certificates.len())?;
     let mut runs = Vec::with_capacity(certificates.len());
     let mut length = 1;
+    let (mut orders, mut usual_preamble) = (OrderTable::default(), None);
     for certificate in certificates {
         let is_usual = reader.read_flag()?;
         if !is_usual {
@@ -135,8 +141,13 @@ pub fn read_body(
                     hash: reader.read_array()?,
                 })
             })?;
-        } else if !is_usual {
-            preamble = Preamble::read(&mut reader)?.into_boxed();
+        } else if is_usual {
+            preamble.clone_from(&usual_preamble);
+        } else {
+            preamble = Preamble::read(&mut reader, &mut orders)?.into_boxed();
+        }
+        if !is_usual {
+            usual_preamble = preamble.as_deref().and_then(Preamble::to_successor);
         }
         coder.start_run(&certificate);
         let mut updates = SmallVec::with_capacity(length as usize);

@@ -1,7 +1,7 @@
 //! Codes the reports of one bundle. A run's first fix is an offset in the bundle's area, and each
 //! later one is the error of dead reckoning. All arithmetic is on integers, so every node agrees.
 
-use firemesh_types::{Fix, Report, Slot, UnitKind};
+use firemesh_types::{Fix, Report, Slot};
 
 use crate::bits::{BitReader, BitWriter};
 use crate::{Certificate, Run};
@@ -67,7 +67,7 @@ impl ReportCoder {
     }
 
     pub fn start_run(&mut self, certificate: &Certificate) {
-        self.kind_index = usize::from(certificate.kind == UnitKind::Drone);
+        self.kind_index = usize::from(certificate.kind.is_long_range());
         self.slot_ms = certificate.slot_ms.into();
         self.previous = None;
     }

@@ -16,7 +16,7 @@ fn sign_pair(
 ) -> VerifiedBundle {
     let preamble = Preamble {
         checkpoint,
-        survey: None,
+        ..Preamble::default()
     };
     sign_reports(
         &fleet.units[0],
@@ -101,7 +101,7 @@ fn a_run_cannot_shed_or_change_its_preamble() {
     let bundle = sign_pair(&fleet, SLOT, 1, Some(Checkpoint::SEGMENT_START));
     let other = Preamble {
         checkpoint: build_checkpoint(2, &[]),
-        survey: None,
+        ..Preamble::default()
     };
     for preamble in [None, other.into_boxed()] {
         let run = Run {
@@ -120,8 +120,8 @@ fn encode_short_survey(fleet: &Fleet, range_code: u8) -> Vec<u8> {
         unheard: (0..39).chain([900]).map(UnitId).collect(),
     };
     let preamble = Preamble {
-        checkpoint: None,
         survey: Some(survey),
+        ..Preamble::default()
     };
     let bundle = sign_reports(&fleet.units[0], SLOT, &[Report::default()], preamble);
     let mut writer = BitWriter::default();

@@ -74,6 +74,24 @@ fn restart_skips_the_reservation_unless_the_counter_is_corrupt() {
 }
 
 #[test]
+fn each_jump_back_raises_the_max_used_slot() {
+    let unit = &Fleet::new(1).units[0];
+    for is_restarted in [false, true] {
+        let (mut signer, mut counter) = boot_signer(unit, &[], 3000);
+        signer.sign(&build_chain(unit, &[3000], 0)).unwrap();
+        assert_eq!(signer.get_max_used_slot(3000), None);
+        for (slot, expected) in [(2000, 3005), (1000, 3006)] {
+            if is_restarted {
+                signer = Signer::new(unit.clone(), &counter, Scheme::Ed25519);
+            }
+            counter = renew_reservation(&mut signer, slot).unwrap();
+            signer.sign(&build_chain(unit, &[slot], 0)).unwrap();
+            assert_eq!(signer.get_max_used_slot(slot), Some(expected));
+        }
+    }
+}
+
+#[test]
 fn corrected_clock_resumes_below_the_future_range_and_later_skips_it() {
     let unit = &Fleet::new(1).units[0];
     let future = 100 + HOUR_SLOTS;

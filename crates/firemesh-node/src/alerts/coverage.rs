@@ -58,11 +58,12 @@ impl Coverage {
         perimeter: PerimeterVersions,
         time: PassTime,
     ) {
+        let units = units.iter().filter(|unit| unit.kind.is_origin());
         // A revoked unit counts, because it may be a lost crew whose position only others hold.
-        self.never_heard_count = (units.iter())
+        self.never_heard_count = (units.clone())
             .filter(|unit| unit.entry.is_none_or(|entry| entry.report.fix.is_none()))
             .count();
-        let mut others = units.iter().filter(|unit| unit.unit != self.own_unit);
+        let mut others = units.filter(|unit| unit.unit != self.own_unit);
         let peers = others.clone().filter(|unit| unit.trust != Trust::Revoked);
         let is_heard = |unit: &MonitoredUnit| {
             (unit
@@ -112,6 +113,8 @@ mod tests {
             kind: UnitKind::Crew,
             trust: Trust::Trusted,
             is_marked: false,
+            emergency: None,
+            stand_down: None,
             entry: Some(PictureEntry {
                 key: KeyId { unit, epoch: 0 },
                 sequence: time_ms / 500,
@@ -120,6 +123,7 @@ mod tests {
                 trust: Trust::Trusted,
                 suspicion: None,
                 is_from_before_restart: false,
+                age_offset_ms: 0,
             }),
         }
     }

@@ -2,10 +2,12 @@
 
 mod coverage;
 mod lost_positions;
+mod messages;
 mod perimeter;
 mod report;
 mod text;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -21,9 +23,13 @@ use firemesh_types::{Trust, UnitId, UnixMs};
 
 use self::coverage::{Coverage, PerimeterVersions};
 use self::lost_positions::LostPositions;
+pub use self::messages::EmergencyDetails;
+use self::messages::list_open_emergencies;
+pub(crate) use self::messages::{find_stand_down, list_acknowledging_units};
 use self::perimeter::PerimeterCache;
 pub use self::perimeter::{LoadedPerimeter, PerimeterSummary};
 pub use self::report::*;
+use crate::adsb::{convert_track, list_tracks};
 use crate::clock::read_monotonic_clock;
 use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
@@ -169,6 +175,7 @@ impl EvaluatorState {
         let time = node.read_state(|state| {
             self.coverage.is_unheard = state.status.is_unheard;
             self.coverage.has_withheld_position = state.status.has_withheld_position;
+            let emergencies = BTreeMap::from_iter(list_open_emergencies(&state.messages));
             let units = state.units.iter().flatten().map(|unit| MonitoredUnit {
                 unit: unit.profile.unit,
                 kind: unit.profile.kind,
@@ -176,9 +183,12 @@ impl EvaluatorState {
                 is_marked: state.get_trust(unit) == Trust::Untrusted
                     || (unit.entry).is_some_and(|entry| state.marked_keys.contains(&entry.key)),
                 entry: unit.entry,
+                emergency: emergencies.get(&unit.profile.unit).copied(),
+                stand_down: find_stand_down(&state.messages, unit.profile.unit),
             });
             self.units.extend(units);
             self.heard_without_position_count = (state.units.iter().flatten())
+                .filter(|unit| unit.profile.kind.is_origin())
                 .filter(|unit| {
                     unit.entry.is_some_and(|entry| entry.report.fix.is_none())
                         || state.is_waiting_for_first_fix(unit)
@@ -188,6 +198,11 @@ impl EvaluatorState {
             let now = read_monotonic_clock();
             let unsigned_fix = find_unsigned_fix(state, now).map(|fix| (state.own_unit, fix));
             self.monitor.set_unsigned_fix(unsigned_fix);
+            (self.monitor).set_reported_aircraft(Vec::from_iter(
+                list_tracks(state, now).iter().map(convert_track),
+            ));
+            (self.monitor).set_zones(state.messages.iter_zone_indexes().cloned().collect());
+            (self.monitor).set_time_uncertainty(state.compute_time_uncertainty_ms());
             let time = PassTime {
                 monotonic_ms: now.micros / 1000,
                 gnss_ms: state.get_gnss_time_ms(now),

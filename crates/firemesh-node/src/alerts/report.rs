@@ -1,10 +1,12 @@
 //! Alerts as the API, the outputs and the alert log present them.
 
 use firemesh_alerts::{Cause, Edge, compute_fix_age_ms};
+use firemesh_interop::adsb::AdsbAddress;
 use firemesh_interop::time::try_format_time;
-use firemesh_types::{Trust, UnitId, UnixMs};
+use firemesh_types::{Trust, UnitId, UnixMs, ZoneKind};
 use serde::{Deserialize, Serialize};
 
+use super::EmergencyDetails;
 use crate::shared::{NodeState, UnitState};
 
 /// The body of `GET /v1/alerts`.
@@ -68,15 +70,42 @@ pub struct Alert {
     /// The first unit's last position.
     pub latitude_deg: Option<f64>,
     pub longitude_deg: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub emergency: Option<Box<EmergencyDetails>>,
+    /// The other party of a conflict, if only ADS-B reports it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub adsb_aircraft: Option<Box<AdsbAircraft>>,
+    /// The drop zone or no-fly zone that the unit is in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<Box<EnteredZone>>,
     #[serde(flatten)]
     pub measurements: Option<Measurements>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AdsbAircraft {
+    pub address: AdsbAddress,
+    pub callsign: Option<String>,
+    /// The callsign of the unit that reports it, unless this node hears it.
+    #[serde(default)]
+    pub reporter: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EnteredZone {
+    pub id: String,
+    pub name: String,
 }
 
 /// The most urgent comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AlertKind {
+    Emergency,
     InsideBurnedGround,
+    InsideDropZone,
+    AircraftConflict,
+    InsideNoFlyZone,
     DroneConflict,
     Untrusted,
     Overdue,
@@ -91,7 +120,7 @@ pub enum Measurements {
         horizontal_m: f64,
         vertical_m: Option<f64>,
     },
-    /// From the crew to the perimeter's nearest edge.
+    /// From the unit to the nearest edge of the perimeter or the zone.
     Edge {
         distance_m: f64,
         bearing_deg: f64,
@@ -128,8 +157,12 @@ impl IncompleteReason {
 }
 
 impl AlertKind {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 9] = [
+        Self::Emergency,
         Self::InsideBurnedGround,
+        Self::InsideDropZone,
+        Self::AircraftConflict,
+        Self::InsideNoFlyZone,
         Self::DroneConflict,
         Self::Untrusted,
         Self::Overdue,
@@ -147,9 +180,26 @@ impl Alert {
         let (id_prefix, kind, measurements) = describe_cause(alert.cause);
         let mut unit_ids = vec![alert.unit];
         let mut id = format!("{id_prefix}-{}", alert.unit);
-        if let Cause::DroneConflict { other_unit, .. } = alert.cause {
+        if let Some(other_unit) = alert.cause.get_other_unit() {
             unit_ids.push(other_unit);
             id = format!("{id}-{other_unit}");
+        }
+        let mut adsb_aircraft = None;
+        if let Cause::ReportedAircraftConflict {
+            address, reporter, ..
+        } = alert.cause
+        {
+            let address = AdsbAddress(address);
+            id = format!("{id}-adsb-{address}");
+            let callsign = match reporter {
+                Some(unit) => state.traffic_reports.get_callsign(unit, address),
+                None => state.adsb.get_callsign(address),
+            };
+            adsb_aircraft = Some(Box::new(AdsbAircraft {
+                address,
+                callsign: callsign.map(str::to_owned),
+                reporter: reporter.map(|unit| state.get_callsign(unit).to_owned()),
+            }));
         }
         let units: Vec<_> = (unit_ids.iter())
             .filter_map(|id| state.units.get(id.to_index())?.as_ref())
@@ -163,6 +213,12 @@ impl Alert {
             None => get_entry(unit)?.report.fix,
         });
         let position = position.map(|fix| fix.to_gnss_fix());
+        let emergency_id = match alert.cause {
+            Cause::Emergency(id) => Some(id),
+            _ => None,
+        };
+        // An emergency may be under another key than the unit's entry.
+        let message_trust = emergency_id.and_then(|id| Some(state.messages.get_message(id)?.trust));
         Self {
             id,
             occurrence_id: format!("{boot_id:016x}-{}", alert.occurrence_number),
@@ -173,6 +229,7 @@ impl Alert {
             raised_time: alert.raised_ms.and_then(try_format_time),
             is_clearing: alert.is_clearing,
             trust: (units.iter().map(|unit| state.get_trust(unit)))
+                .chain(message_trust)
                 .find(|&trust| trust != Trust::Trusted)
                 .unwrap_or(Trust::Trusted),
             is_from_before_restart: (units.iter())
@@ -188,6 +245,13 @@ impl Alert {
             }),
             latitude_deg: position.map(|position| position.latitude_deg),
             longitude_deg: position.map(|position| position.longitude_deg),
+            emergency: emergency_id.map(|id| Box::new(EmergencyDetails::build(state, id))),
+            adsb_aircraft,
+            zone: alert.cause.get_zone().map(|id| {
+                let name = state.messages.get_zone(id).map(|zone| zone.name.clone());
+                let (id, name) = (id.to_string(), name.unwrap_or_default());
+                Box::new(EnteredZone { id, name })
+            }),
             measurements,
         }
     }
@@ -200,13 +264,20 @@ fn describe_cause(cause: Cause) -> (&'static str, AlertKind, Option<Measurements
         bearing_deg: edge.bearing_deg.round() % 360.0,
     };
     match cause {
-        Cause::DroneConflict { approach, .. } => {
+        Cause::Emergency(_) => ("emergency", AlertKind::Emergency, None),
+        Cause::AircraftConflict { approach, .. }
+        | Cause::ReportedAircraftConflict { approach, .. }
+        | Cause::DroneConflict { approach, .. } => {
             let measurements = Measurements::Approach {
                 time_to_closest_s: approach.time_s.floor(),
                 horizontal_m: approach.horizontal_m.floor(),
                 vertical_m: approach.vertical_m.map(f64::floor),
             };
-            ("conflict", AlertKind::DroneConflict, Some(measurements))
+            let kind = match cause {
+                Cause::DroneConflict { .. } => AlertKind::DroneConflict,
+                _ => AlertKind::AircraftConflict,
+            };
+            ("conflict", kind, Some(measurements))
         }
         Cause::InsideBurnedGround(edge) => {
             let measurements = Some(describe_edge(edge, f64::ceil));
@@ -215,6 +286,13 @@ fn describe_cause(cause: Cause) -> (&'static str, AlertKind, Option<Measurements
         Cause::NearBurnedGround(edge) => {
             let measurements = Some(describe_edge(edge, f64::floor));
             ("burned-ground", AlertKind::NearBurnedGround, measurements)
+        }
+        Cause::InsideZone { kind, exit, .. } => {
+            let measurements = Some(describe_edge(exit, f64::ceil));
+            match kind {
+                ZoneKind::DropZone => ("drop-zone", AlertKind::InsideDropZone, measurements),
+                _ => ("no-fly-zone", AlertKind::InsideNoFlyZone, measurements),
+            }
         }
         Cause::Untrusted => ("untrusted", AlertKind::Untrusted, None),
         Cause::Overdue { age_ms } => {

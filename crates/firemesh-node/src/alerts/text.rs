@@ -2,12 +2,16 @@
 
 use firemesh_types::Trust;
 
-use super::{Alert, AlertKind, IncompleteReason, Measurements};
+use super::{Alert, AlertKind, EmergencyDetails, IncompleteReason, Measurements};
 
 impl AlertKind {
     pub fn get_title(self) -> &'static str {
         match self {
             Self::InsideBurnedGround => "Inside burned ground",
+            Self::InsideDropZone => "Inside drop zone",
+            Self::InsideNoFlyZone => "Inside no-fly zone",
+            Self::Emergency => "Emergency",
+            Self::AircraftConflict => "Aircraft conflict",
             Self::DroneConflict => "Drone conflict",
             Self::Untrusted => "Untrusted",
             Self::Overdue => "Overdue",
@@ -24,6 +28,24 @@ impl IncompleteReason {
             Self::Unheard => "other units do not receive this unit's position",
             Self::CatchingUp => "the node is catching up",
             Self::UnreadablePerimeter => "the node cannot read its perimeter",
+        }
+    }
+}
+
+impl EmergencyDetails {
+    fn describe_state(&self) -> String {
+        let callsigns = self.acknowledged_by.join(", ");
+        let answer = match self
+            .acknowledgement_count
+            .saturating_sub(self.acknowledged_by.len())
+        {
+            _ if callsigns.is_empty() => "not acknowledged".to_owned(),
+            0 => format!("acknowledged by {callsigns}"),
+            other_count => format!("acknowledged by {callsigns} and {other_count} more"),
+        };
+        match self.text.as_str() {
+            "" => answer,
+            text => format!("\"{text}\", {answer}"),
         }
     }
 }
@@ -47,7 +69,24 @@ impl Alert {
             Some(Measurements::Age { age_ms }) => {
                 format!("no position for {} s", age_ms.div_ceil(1000))
             }
-            None => "signed conflicting updates".to_owned(),
+            None => (self.emergency.as_deref()).map_or(
+                "signed conflicting updates".to_owned(),
+                EmergencyDetails::describe_state,
+            ),
+        };
+        let measurements = match &self.adsb_aircraft {
+            Some(aircraft) => {
+                let name =
+                    (aircraft.callsign.clone()).unwrap_or_else(|| aircraft.address.to_string());
+                let source = (aircraft.reporter.as_ref())
+                    .map_or_else(String::new, |callsign| format!(" via {callsign}"));
+                format!("{name} (ADS-B{source}, unverified), {measurements}")
+            }
+            None => measurements,
+        };
+        let measurements = match self.zone.as_ref().filter(|zone| !zone.name.is_empty()) {
+            Some(zone) => format!("\"{}\", {measurements}", zone.name),
+            None => measurements,
         };
         let is_untrusted = self.trust == Trust::Untrusted && self.kind != AlertKind::Untrusted;
         let flags = [

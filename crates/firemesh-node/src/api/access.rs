@@ -21,7 +21,13 @@ pub(super) async fn authorize_request(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    if let Some(token) = &context.token {
+    let is_reader = (context.read_token.as_ref())
+        .is_some_and(|token| check_token(request.headers(), token).is_ok());
+    if is_reader && !request.method().is_safe() {
+        let message = "this token is the one of api.read_token_file, which may only read";
+        return Err(ApiError(StatusCode::FORBIDDEN, message.to_owned()));
+    }
+    if let Some(token) = context.token.as_ref().filter(|_| !is_reader) {
         check_token(request.headers(), token)?;
     }
     connection.mark_authorized();

@@ -18,6 +18,8 @@ pub struct ApiConfig {
     pub listen: SocketAddr,
     /// A file that holds the bearer token that every client must send.
     pub token_file: Option<PathBuf>,
+    /// A file that holds a second token, with which a client can read and cannot make the node sign.
+    pub read_token_file: Option<PathBuf>,
     /// A position older than this is shown as stale.
     pub stale_after_ms: u32,
     pub alerts: AlertConfig,
@@ -39,6 +41,7 @@ impl Default for ApiConfig {
         Self {
             listen: DEFAULT_LISTEN_ADDRESS,
             token_file: None,
+            read_token_file: None,
             stale_after_ms: 5000,
             alerts: AlertConfig::default(),
             basemap: None,
@@ -55,6 +58,11 @@ impl ApiConfig {
             self.listen
         );
         ensure_setting!(
+            "api.read_token_file",
+            self.token_file.is_some() || self.read_token_file.is_none(),
+            "api.read_token_file needs api.token_file"
+        );
+        ensure_setting!(
             "api.stale_after_ms",
             self.stale_after_ms > 0,
             "api.stale_after_ms must be positive"
@@ -67,7 +75,7 @@ impl ApiConfig {
 
     /// Makes each relative path relative to `base_directory`.
     pub fn resolve_paths(&mut self, base_directory: &Path) {
-        if let Some(path) = &mut self.token_file {
+        for path in self.token_file.iter_mut().chain(&mut self.read_token_file) {
             *path = base_directory.join(&*path);
         }
         if let Some(basemap) = &mut self.basemap {

@@ -14,6 +14,8 @@ use super::basemap::BasemapSource;
 use super::disk_reader::DiskReader;
 use super::document::{Document, DocumentCache, DocumentReader};
 use super::error::ApiError;
+use super::fleet::FleetCache;
+use super::messages::Messages;
 use super::snapshot::Snapshot;
 use super::{ApiConfig, Picture, Status, geojson, read_token_file};
 use crate::alerts::{Alert, AlertEvaluator};
@@ -26,16 +28,19 @@ pub(super) struct Context {
     pub node: NodeHandle,
     pub alerts: AlertEvaluator,
     pub token: Option<String>,
+    pub read_token: Option<String>,
     pub basemap: Option<BasemapSource>,
     pub tile_reader: DiskReader,
     /// Has one permit, so that the node holds one uploaded file at a time.
     pub upload_limit: Semaphore,
     /// Likewise for the exported record file.
     pub export_limit: Arc<Semaphore>,
-    stale_after_ms: u32,
+    pub fleet: FleetCache,
+    pub stale_after_ms: u32,
     pictures: DocumentCache,
     geojson_pictures: DocumentCache,
     alert_reports: DocumentCache,
+    message_lists: DocumentCache,
 }
 
 impl Context {
@@ -44,24 +49,29 @@ impl Context {
         node: NodeHandle,
         alerts: AlertEvaluator,
     ) -> anyhow::Result<Self> {
-        let token = config
-            .token_file
-            .as_deref()
-            .map(read_token_file)
-            .transpose()?;
+        let [token, read_token] = [&config.token_file, &config.read_token_file]
+            .map(|path| path.as_deref().map(read_token_file).transpose());
+        let (token, read_token) = (token?, read_token?);
+        anyhow::ensure!(
+            token.is_none() || token != read_token,
+            "api.read_token_file holds the same token as api.token_file"
+        );
         config.validate()?;
         Ok(Self {
             node,
             alerts,
             token,
+            read_token,
             basemap: config.basemap.as_ref().map(BasemapSource::new),
             tile_reader: DiskReader::default(),
             upload_limit: Semaphore::new(1),
             export_limit: Arc::new(Semaphore::new(1)),
+            fleet: FleetCache::default(),
             stale_after_ms: config.stale_after_ms,
             pictures: DocumentCache::default(),
             geojson_pictures: DocumentCache::default(),
             alert_reports: DocumentCache::default(),
+            message_lists: DocumentCache::default(),
         })
     }
 
@@ -93,6 +103,11 @@ impl Context {
                 None => Document::new(&report, &[]),
             }
         })
+    }
+
+    pub fn open_messages(&self) -> DocumentReader {
+        (self.message_lists)
+            .open_reader(|| Messages::build(&Snapshot::capture(&self.node)).into_document())
     }
 
     fn build_picture(&self) -> Picture {

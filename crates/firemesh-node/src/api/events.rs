@@ -1,4 +1,4 @@
-//! `GET /v1/events`: the picture, the alerts and the status as server-sent events.
+//! `GET /v1/events`: the picture, the alerts, the status and the messages as server-sent events.
 
 use std::io;
 use std::iter::once;
@@ -30,6 +30,9 @@ type Chunks = Box<dyn Iterator<Item = io::Result<Bytes>> + Send>;
 #[serde(deny_unknown_fields)]
 pub(super) struct Parameters {
     interval_ms: Option<u64>,
+    /// A client of an earlier release may know only the other three events.
+    #[serde(default)]
+    messages: bool,
 }
 
 /// A picture is built only once the earlier events have left, so a slow client skips states and none queue.
@@ -39,7 +42,9 @@ pub(super) async fn stream_events(
     Extension(send_queue): Extension<SendQueue>,
     parameters: Result<Query<Parameters>, QueryRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let interval_ms = parameters?.interval_ms.unwrap_or(DEFAULT_INTERVAL_MS);
+    let Query(parameters) = parameters?;
+    let event_count = 3 + usize::from(parameters.messages);
+    let interval_ms = parameters.interval_ms.unwrap_or(DEFAULT_INTERVAL_MS);
     if !INTERVAL_RANGE_MS.contains(&interval_ms) {
         let (minimum, maximum) = INTERVAL_RANGE_MS.into_inner();
         let message = format!("interval_ms is {interval_ms}; expected {minimum} to {maximum}");
@@ -50,7 +55,7 @@ pub(super) async fn stream_events(
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let events = stream::unfold(
         (context, send_queue, interval, 0),
-        async |(context, send_queue, mut interval, index)| {
+        move |(context, send_queue, mut interval, index)| async move {
             let (name, data): (_, Chunks) = match index {
                 0 => {
                     interval.tick().await;
@@ -60,18 +65,22 @@ pub(super) async fn stream_events(
                     ("picture", Box::new(context.open_picture()))
                 }
                 1 => ("alerts", Box::new(context.open_alerts())),
-                _ => {
+                2 => {
                     let status = serde_json::to_vec(&context.build_status());
                     (
                         "status",
                         Box::new(once(status.map(Bytes::from).map_err(Into::into))),
                     )
                 }
+                _ => ("messages", Box::new(context.open_messages())),
             };
             // Compact JSON has no line break, so it is one `data` line.
             let prefix = once(Ok(format!("event: {name}\ndata: ").into()));
             let event = stream::iter(prefix.chain(data).chain([Ok("\n\n".into())]));
-            Some((event, (context, send_queue, interval, (index + 1) % 3)))
+            Some((
+                event,
+                (context, send_queue, interval, (index + 1) % event_count),
+            ))
         },
     );
     let body = Body::from_stream(events.flatten());

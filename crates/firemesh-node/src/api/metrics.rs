@@ -31,6 +31,7 @@ pub(super) fn encode_metrics(status: &Status, report: &AlertReport) -> prometheu
         ("signing", "1 while the node signs its own updates.", from_flag(protocol.signing == SigningState::Signing)),
         ("relay", "1 while the node is a relay.", from_flag(protocol.is_relay)),
         ("congested", "1 while the channel cannot carry every update.", from_flag(protocol.is_congested)),
+        ("far_interval_seconds", "Time between the positions of a unit over 1.5 km away, while the mesh is thinning.", protocol.thinning.map(|thinning| f64::from(thinning.far_interval_ms) / 1000.0)),
         ("heard_relays", "Relays that the node hears.", Some(protocol.heard_relay_count as f64)),
         ("frame_loss_ratio", "Share of the heard relays' frames lost recently.", protocol.frame_loss),
         ("sent_airtime_ratio", "Share of the airtime that the node sends.", Some(status.mesh.sent_airtime_fraction)),

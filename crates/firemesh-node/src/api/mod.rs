@@ -1,6 +1,7 @@
 //! The HTTP API and the live map.
 
 mod access;
+mod adsb;
 mod assets;
 mod basemap;
 mod config;
@@ -10,7 +11,10 @@ mod disk_reader;
 mod document;
 mod error;
 mod events;
+pub mod fleet;
 mod geojson;
+mod message_requests;
+pub mod messages;
 mod metrics;
 mod picture;
 mod proof;
@@ -19,16 +23,20 @@ mod routes;
 mod send_queue;
 mod server;
 mod snapshot;
+mod standbys;
 mod status;
 mod token;
+pub mod topology;
 mod track;
 mod usng;
+pub mod zones;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 pub use self::config::*;
 pub use self::error::ErrorBody;
+pub use self::message_requests::*;
 pub use self::picture::*;
 pub use self::records::{MAX_RECORD_FILE_BYTES, RECORD_FILE_CONTENT_TYPE};
 pub(crate) use self::server::Server;

@@ -2,15 +2,18 @@
 
 use firemesh_alerts::{compute_fix_age_ms, compute_last_heard_ms};
 use firemesh_interop::time::try_format_time;
-use firemesh_types::{PictureEntry, Slot, Suspicion, Trust, UnitId, UnitKind, UnixMs};
+use firemesh_types::{PictureEntry, Slot, Suspicion, TimeOrigin, Trust, UnitId, UnitKind, UnixMs};
 use serde::{Deserialize, Serialize};
 
+use super::messages::Assignment;
 use super::snapshot::Snapshot;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Picture {
     /// The GNSS time that the ages refer to. `None` while the node does not know it.
     pub time: Option<String>,
+    #[serde(default)]
+    pub time_source: Option<TimeOrigin>,
     pub own_id: UnitId,
     pub stale_after_ms: u32,
     /// Every unit with a position, however old.
@@ -29,6 +32,8 @@ pub struct RetiredKeyReport {
     pub key_epoch: u16,
     pub fix_time: Option<String>,
     pub age_ms: Option<u64>,
+    #[serde(default)]
+    pub age_max_ms: Option<u64>,
     pub latitude_deg: f64,
     pub longitude_deg: f64,
 }
@@ -37,12 +42,14 @@ impl RetiredKeyReport {
     fn build(report: &PictureEntry, snapshot: &Snapshot) -> Option<Self> {
         let fix = report.report.fix?;
         let position = fix.to_gnss_fix();
+        let age_ms = (snapshot.time_ms)
+            .and_then(|now_ms| compute_fix_age_ms(report, snapshot.slot_ms, now_ms));
         Some(Self {
             id: report.key.unit,
             key_epoch: report.key.epoch,
             fix_time: try_format_time(fix.time_ms),
-            age_ms: (snapshot.time_ms)
-                .and_then(|now_ms| compute_fix_age_ms(report, snapshot.slot_ms, now_ms)),
+            age_ms,
+            age_max_ms: snapshot.compute_max_age_ms(age_ms),
             latitude_deg: position.latitude_deg,
             longitude_deg: position.longitude_deg,
         })
@@ -66,6 +73,8 @@ pub struct Unit {
     pub has_fix: bool,
     pub fix_time: Option<String>,
     pub age_ms: Option<u64>,
+    #[serde(default)]
+    pub age_max_ms: Option<u64>,
     pub last_heard_ms: Option<u64>,
     pub latitude_deg: f64,
     pub longitude_deg: f64,
@@ -73,6 +82,8 @@ pub struct Unit {
     pub velocity_north_mps: Option<f64>,
     pub velocity_east_mps: Option<f64>,
     pub climb_mps: Option<f64>,
+    #[serde(flatten)]
+    pub assignment: Assignment,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +99,8 @@ pub struct UnitWithoutPosition {
     /// The unit's node has been heard, and can sign no update until its receiver has a fix.
     #[serde(default)]
     pub is_waiting_for_first_fix: bool,
+    #[serde(flatten)]
+    pub assignment: Assignment,
 }
 
 /// The first of these that applies to a unit. Only `Live` is a position to rely on.
@@ -121,14 +134,24 @@ impl Condition {
 
 impl Picture {
     pub fn find_callsign(&self, id: UnitId) -> Option<&str> {
-        let others = (self.units_without_position.iter()).map(|unit| (unit.id, &unit.callsign));
-        let mut callsigns = (self.units.iter().map(|unit| (unit.id, &unit.callsign))).chain(others);
-        callsigns.find_map(|(unit, callsign)| (unit == id).then_some(callsign.as_str()))
+        (self.iter_assignments()).find_map(|(unit, callsign, _)| (unit == id).then_some(callsign))
+    }
+
+    /// Returns the id, callsign and assignment of every unit, with a position or without.
+    pub fn iter_assignments(&self) -> impl Iterator<Item = (UnitId, &str, &Assignment)> {
+        let others = (self.units_without_position.iter())
+            .map(|unit| (unit.id, &*unit.callsign, &unit.assignment));
+        (self
+            .units
+            .iter()
+            .map(|unit| (unit.id, &*unit.callsign, &unit.assignment)))
+        .chain(others)
     }
 
     pub(super) fn build(snapshot: &Snapshot, stale_after_ms: u32) -> Self {
         let mut picture = Self {
             time: snapshot.time_ms.and_then(try_format_time),
+            time_source: snapshot.time_origin,
             own_id: snapshot.own_unit,
             stale_after_ms,
             units: Vec::with_capacity(snapshot.units.len()),
@@ -174,6 +197,7 @@ impl Picture {
                     sequence,
                     last_heard_ms,
                     is_waiting_for_first_fix: snapshot.waiting_units.contains(&profile.unit),
+                    assignment: Assignment::build(snapshot, unit),
                 });
                 continue;
             };
@@ -191,6 +215,7 @@ impl Picture {
                 has_fix: entry.report.has_fix,
                 fix_time: try_format_time(fix.time_ms),
                 age_ms,
+                age_max_ms: snapshot.compute_max_age_ms(age_ms),
                 last_heard_ms,
                 latitude_deg: position.latitude_deg,
                 longitude_deg: position.longitude_deg,
@@ -198,6 +223,7 @@ impl Picture {
                 velocity_north_mps: position.ground_velocity_mps.map(|[north, _]| north),
                 velocity_east_mps: position.ground_velocity_mps.map(|[_, east]| east),
                 climb_mps: position.climb_mps,
+                assignment: Assignment::build(snapshot, unit),
             });
         }
         picture

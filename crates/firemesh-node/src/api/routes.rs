@@ -11,12 +11,16 @@ use axum::{Json, Router, middleware};
 
 use super::context::Context;
 use super::error::ApiError;
-use super::{access, assets, events, geojson, metrics, proof, records, track, usng};
+use super::{
+    access, adsb, assets, events, fleet, geojson, message_requests, metrics, proof, records, track,
+    usng, zones,
+};
 use crate::clock::read_monotonic_clock;
+use crate::handle::Command;
 
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-const JSON_CONTENT_TYPE: &str = "application/json";
+pub(super) const JSON_CONTENT_TYPE: &str = "application/json";
 
 type SharedContext = State<Arc<Context>>;
 
@@ -25,7 +29,13 @@ pub(super) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/picture", get(get_picture))
         .route("/v1/picture.geojson", get(get_picture_geojson))
         .route("/v1/status", get(get_status))
+        .route("/v1/links", get(get_links))
+        .route("/v1/fleet", get(fleet::get_fleet))
         .route("/v1/alerts", get(get_alerts))
+        .route("/v1/messages", get(get_messages))
+        .merge(message_requests::build_router())
+        .merge(zones::build_router())
+        .route("/v1/adsb", get(adsb::get_aircraft))
         .route("/v1/perimeter", get(get_perimeter))
         .route("/v1/events", get(events::stream_events))
         .route("/v1/units/{id}/track", get(track::get_track))
@@ -68,8 +78,18 @@ async fn get_status(State(context): SharedContext) -> impl IntoResponse {
     Json(context.build_status())
 }
 
+async fn get_links(State(context): SharedContext) -> Result<impl IntoResponse, ApiError> {
+    let model = (context.request_reply(|reply| Command::ExportLinkModel { reply })).await?;
+    let message = "this node's protocol measures no links";
+    (model.map(Json)).ok_or_else(|| ApiError(StatusCode::NOT_FOUND, message.to_owned()))
+}
+
 async fn get_alerts(State(context): SharedContext) -> impl IntoResponse {
     context.open_alerts().into_response(JSON_CONTENT_TYPE)
+}
+
+async fn get_messages(State(context): SharedContext) -> impl IntoResponse {
+    context.open_messages().into_response(JSON_CONTENT_TYPE)
 }
 
 async fn get_perimeter(State(context): SharedContext) -> Result<impl IntoResponse, ApiError> {

@@ -2,18 +2,22 @@
 
 use std::collections::BTreeSet;
 
-use firemesh_types::{KeyId, PictureEntry, Trust, UnitId, UnixMs};
+use firemesh_types::{KeyId, PictureEntry, TimeOrigin, Trust, UnitId, UnixMs};
 
 use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
+use crate::messages::MessageBoard;
 use crate::shared::UnitState;
 
 pub(super) struct Snapshot {
     pub own_unit: UnitId,
     pub slot_ms: u32,
     pub time_ms: Option<UnixMs>,
+    pub time_origin: Option<TimeOrigin>,
+    pub time_uncertainty_ms: u64,
     /// Ordered by unit.
     pub units: Vec<UnitState>,
+    pub messages: MessageBoard,
     pub marked_keys: Vec<KeyId>,
     pub retired_key_reports: Vec<PictureEntry>,
     /// The units that run, and have had no fix.
@@ -31,12 +35,15 @@ impl Snapshot {
                 own_unit: state.own_unit,
                 slot_ms: state.slot_ms,
                 time_ms: state.get_gnss_time_ms(read_monotonic_clock()),
+                time_origin: state.get_time_origin(),
+                time_uncertainty_ms: state.compute_time_uncertainty_ms(),
                 waiting_units: (units.iter())
                     .filter(|unit| state.is_waiting_for_first_fix(unit))
                     .map(|unit| unit.profile.unit)
                     .collect(),
                 units,
                 retired_key_reports: state.retired_key_reports.values().copied().collect(),
+                messages: state.messages.clone(),
                 marked_keys: state.marked_keys.clone(),
                 trusts: (state.units.iter())
                     .map(|unit| {
@@ -53,6 +60,11 @@ impl Snapshot {
             .units
             .binary_search_by_key(&id, |unit| unit.profile.unit);
         index.ok().map(|index| &self.units[index])
+    }
+
+    /// Returns the most that `age_ms` can truly be.
+    pub fn compute_max_age_ms(&self, age_ms: Option<u64>) -> Option<u64> {
+        Some(age_ms?.saturating_add(self.time_uncertainty_ms))
     }
 
     pub fn get_trust(&self, unit: &UnitState) -> Trust {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use firemesh_types::{KeyId, ProtocolStatus, UnitId};
+use firemesh_types::{KeyId, ProtocolStatus, TimeOrigin, UnitId};
 use serde::{Deserialize, Serialize};
 
 use super::snapshot::Snapshot;
@@ -10,6 +10,7 @@ use super::{Condition, Picture};
 use crate::alerts::{AlertEvaluator, PerimeterSummary};
 use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
+use crate::history::fill::FillStatus;
 use crate::position::{SourceStatus, find_unsigned_fix, is_newest_fix_misdated};
 use crate::radio::BroadcastRepeater;
 use crate::submission::describe_conflict;
@@ -18,12 +19,17 @@ use crate::submission::describe_conflict;
 pub struct Status {
     pub version: String,
     pub time: Option<String>,
+    #[serde(default)]
+    pub time_source: Option<TimeOrigin>,
     pub id: UnitId,
     pub callsign: Option<String>,
     /// `None` if none is configured.
     pub position_source: Option<SourceStatus>,
     #[serde(default)]
     pub outputs: Vec<OutputStatus>,
+    /// Only on a node that fills its history from the backhaul.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_fill: Option<FillStatus>,
     pub mesh: MeshHealth,
     /// Has every condition as a key.
     pub unit_counts: BTreeMap<Condition, usize>,
@@ -39,11 +45,14 @@ pub struct Status {
     pub record_conflict: Option<String>,
 }
 
-/// The MAVLink output, or CoT on UDP.
+/// The MAVLink output, CoT on UDP, or a TAK Server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OutputStatus {
     pub name: String,
     pub problem: Option<String>,
+    /// Only for a TAK Server.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_connected: Option<bool>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,9 +120,11 @@ impl Status {
             outputs: node.read_state(|state| {
                 Vec::from_iter(state.outputs.iter().map(|(name, health)| OutputStatus {
                     name: name.clone(),
+                    is_connected: health.is_connected(),
                     problem: health.describe_problem(read_monotonic_clock()),
                 }))
             }),
+            history_fill: node.read_state(|state| state.history_fill),
             mesh,
             unit_counts,
             age_ms: summarize_ages(&picture),
@@ -123,6 +134,7 @@ impl Status {
             record_conflict: node
                 .read_state(|state| state.refused_record.as_deref().map(describe_conflict)),
             time: picture.time,
+            time_source: picture.time_source,
         }
     }
 }

@@ -57,7 +57,11 @@ fn collect_committed_hashes(runs: &[&Run]) -> HashSet<(KeyId, UpdateHash)> {
     let mut hashes = HashSet::new();
     for run in runs {
         let links = (run.updates.iter()).filter_map(|update| update.update().previous);
-        let covered = list_checkpoint_hashes(run, &by_start).into_iter().flatten();
+        let find_head = |slot| {
+            let head = by_start.get(&(run.certificate.key, slot))?.head();
+            Some((head.slot(), *head.hash()))
+        };
+        let covered = list_checkpoint_hashes(run, find_head).into_iter().flatten();
         let committed = links.map(|link| link.hash).chain(covered);
         hashes.extend(committed.map(|hash| (run.certificate.key, hash)));
     }
@@ -65,17 +69,18 @@ fn collect_committed_hashes(runs: &[&Run]) -> HashSet<(KeyId, UpdateHash)> {
 }
 
 /// Returns the heads that the checkpoint of `run` covers, if all are held and hash to it.
-fn list_checkpoint_hashes(
+/// `find_head` returns the last slot and the hash of the same key's run that begins in a slot.
+pub(super) fn list_checkpoint_hashes(
     run: &Run,
-    by_start: &HashMap<(KeyId, Slot), &Run>,
+    find_head: impl Fn(Slot) -> Option<(Slot, UpdateHash)>,
 ) -> Option<Vec<UpdateHash>> {
     let (checkpoint, end_slot) = (run.get_checkpoint()?, run.updates[0].slot());
     let mut slot = end_slot.checked_sub(checkpoint.slot_count.into())?;
     let mut hashes = Vec::new();
     while slot < end_slot {
-        let head = by_start.get(&(run.certificate.key, slot))?.head();
-        hashes.push(*head.hash());
-        slot = head.slot().checked_add(1)?;
+        let (head_slot, hash) = find_head(slot)?;
+        hashes.push(hash);
+        slot = head_slot.checked_add(1)?;
     }
     (slot == end_slot && Checkpoint::compute_digest(&hashes) == checkpoint.digest).then_some(hashes)
 }

@@ -1,6 +1,8 @@
 //! The incident's history in a state directory. Reading takes no lock, so the node may be running.
 
 mod authenticate;
+pub mod export;
+pub mod fill;
 mod segment;
 
 use std::ops::RangeInclusive;
@@ -14,7 +16,7 @@ use firemesh_proto::StateFile;
 use firemesh_replica::directory::Directory;
 use firemesh_replica::parameters::HISTORY_SEGMENT_MS;
 use firemesh_replica::record_file::{load_directory, verify_any_record};
-use firemesh_types::{Fix, Slot, Trust, UnitId, UnitProfile, UnixMs};
+use firemesh_types::{Fix, KeyId, Slot, Trust, UnitId, UnitProfile, UnixMs};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -23,7 +25,9 @@ use self::segment::{
     Corrections, Segment, decode_bundles, find_last_slot, list_segments, read_corrections,
     select_bundles,
 };
-use crate::storage::{format_file_name, ignore_not_found, read_authority_key};
+use crate::storage::{
+    LoggedMessages, format_file_name, ignore_not_found, read_authority_key, read_message_log,
+};
 
 pub struct HistoryReader<'a> {
     state_directory: &'a Path,
@@ -95,8 +99,7 @@ impl<'a> HistoryReader<'a> {
             ));
         }
         let record_path = state_directory.join(format_file_name(StateFile::Records));
-        let mut weight_seed = [0; 32];
-        getrandom::fill(&mut weight_seed)?;
+        let weight_seed = create_weight_seed()?;
         let records = ignore_not_found(fs::read(record_path))?;
         let directory = load_directory(roster, &records, &weight_seed);
         Ok(Self {
@@ -127,9 +130,10 @@ impl<'a> HistoryReader<'a> {
         .count()
     }
 
-    /// Returns the start times of the segments that begin by `to_ms`, oldest first.
+    /// Returns the start times of the segments that the node began by `to_ms`, oldest first.
     pub fn list_segment_times_ms(&self, to_ms: UnixMs) -> io::Result<Vec<UnixMs>> {
         let segments = list_segments(self.state_directory)?.into_iter();
+        let segments = segments.filter(|segment| !segment.is_filled);
         let times_ms = segments.map(|segment| self.incident.to_start_ms(segment.first_slot));
         Ok(times_ms.take_while(|&time_ms| time_ms <= to_ms).collect())
     }
@@ -252,24 +256,27 @@ impl<'a> HistoryReader<'a> {
                 self.corrections.get_or_init(|| corrections)
             }
         };
-        let marks = marks.iter().chain(corrections.iter_later_marks(segment));
-        let slots = marks.filter_map(|mark| match mark {
-            TimeMark::Abandoned(slot) if !corrections.undone_slots.contains(slot) => Some(*slot),
-            _ => None,
-        });
-        Ok(slots.min().unwrap_or(Slot::MAX))
+        Ok(corrections.find_correction_slot(segment, marks))
     }
 
-    fn iter_points(&self, run: &Run) -> impl Iterator<Item = HistoryPoint> {
-        let key = run.certificate.key;
+    pub fn read_messages(&self) -> io::Result<LoggedMessages> {
+        read_message_log(self.state_directory, &self.directory)
+    }
+
+    pub fn get_trust(&self, key: KeyId) -> PointTrust {
         let is_replaced = (self.directory.get_certificates(key.unit).iter())
             .any(|later| later.key > key && Some(later.first_slot) <= self.last_slot);
-        let trust = match self.directory.get_trust(key) {
+        match self.directory.get_trust(key) {
             Trust::Untrusted => PointTrust::Untrusted,
             Trust::Revoked => PointTrust::Revoked,
             _ if is_replaced => PointTrust::Replaced,
             Trust::Trusted | Trust::Replaced => PointTrust::Trusted,
-        };
+        }
+    }
+
+    fn iter_points(&self, run: &Run) -> impl Iterator<Item = HistoryPoint> {
+        let key = run.certificate.key;
+        let trust = self.get_trust(key);
         run.updates.iter().filter_map(move |update| {
             Some(HistoryPoint {
                 fix: update.update().report.fix?,
@@ -279,6 +286,12 @@ impl<'a> HistoryReader<'a> {
             })
         })
     }
+}
+
+fn create_weight_seed() -> io::Result<[u8; 32]> {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed)?;
+    Ok(seed)
 }
 
 /// Returns whether any record or recent bundle is of the roster's incident, if there are some.

@@ -13,23 +13,25 @@ use firemesh_replica::directory::Directory;
 use firemesh_types::{Slot, UnitId};
 
 use crate::storage::{
-    format_file_name, ignore_not_found, list_archive_files, list_history_segments,
+    ArchiveFile, format_file_name, ignore_not_found, list_archive_files, list_history_segments,
 };
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Segment {
     /// The slot in which the node began the file.
     pub first_slot: Slot,
-    file_name: String,
+    pub file_name: String,
     /// `None` for a segment in use.
     archive_number: Option<u64>,
+    /// Its bundles came from a peer's history.
+    pub is_filled: bool,
 }
 
 /// What the segments that hold only marks say of the others.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub(super) struct Corrections {
     /// The slot of each jump back that the node has undone.
-    pub undone_slots: BTreeSet<Slot>,
+    undone_slots: BTreeSet<Slot>,
     /// Each mark covers the archived segments below its number.
     archive_marks: Vec<(u64, TimeMark)>,
 }
@@ -43,14 +45,9 @@ pub(super) fn list_segments(state_directory: &Path) -> io::Result<Vec<Segment>> 
         first_slot,
         file_name: format_file_name(StateFile::History(first_slot)),
         archive_number: None,
+        is_filled: false,
     });
-    let archived = archived.iter().filter_map(|file| {
-        Some(Segment {
-            first_slot: file.first_slot?,
-            file_name: file.to_string(),
-            archive_number: Some(file.number),
-        })
-    });
+    let archived = archived.iter().filter_map(Segment::from_archive_file);
     let mut segments = Vec::from_iter(in_use.chain(archived));
     segments.sort_unstable();
     Ok(segments)
@@ -96,8 +93,18 @@ pub(super) fn read_corrections(state_directory: &Path) -> io::Result<Corrections
 }
 
 impl Corrections {
+    /// Returns the last slot of `segment`, which ends with `marks`, that is not of an abandoned time.
+    pub fn find_correction_slot(&self, segment: &Segment, marks: &[TimeMark]) -> Slot {
+        let marks = marks.iter().chain(self.iter_later_marks(segment));
+        let slots = marks.filter_map(|mark| match mark {
+            TimeMark::Abandoned(slot) if !self.undone_slots.contains(slot) => Some(*slot),
+            _ => None,
+        });
+        slots.min().unwrap_or(Slot::MAX)
+    }
+
     /// Returns the marks of the jumps back that came after `segment` was archived.
-    pub fn iter_later_marks(&self, segment: &Segment) -> impl Iterator<Item = &TimeMark> {
+    fn iter_later_marks(&self, segment: &Segment) -> impl Iterator<Item = &TimeMark> {
         let segment_number = segment.archive_number.unwrap_or(u64::MAX);
         (self.archive_marks.iter())
             .filter_map(move |(number, mark)| (segment_number < *number).then_some(mark))
@@ -119,6 +126,15 @@ pub(super) fn decode_bundles(file: &[u8], directory: &Directory) -> Vec<Bundle> 
 }
 
 impl Segment {
+    pub fn from_archive_file(file: &ArchiveFile) -> Option<Self> {
+        Some(Self {
+            first_slot: file.first_slot?,
+            file_name: file.to_string(),
+            archive_number: Some(file.number),
+            is_filled: file.is_filled,
+        })
+    }
+
     pub fn is_in_use(&self) -> bool {
         self.archive_number.is_none()
     }
@@ -128,7 +144,9 @@ impl Segment {
         match fs::read(state_directory.join(&self.file_name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 let mut files = list_archive_files(state_directory)?.into_iter();
-                match files.rfind(|file| file.first_slot == Some(self.first_slot)) {
+                match files
+                    .rfind(|file| file.first_slot == Some(self.first_slot) && !file.is_filled)
+                {
                     Some(file) => {
                         ignore_not_found(fs::read(state_directory.join(file.to_string())))
                     }

@@ -21,6 +21,8 @@ struct Observations {
     expects_data: bool,
     /// The latest error, until data arrives or a connection lasts.
     failure: Option<String>,
+    /// Set only for an output that dials a server.
+    is_connected: Option<bool>,
     /// `None` between connections.
     opened_at: Option<Monotonic>,
     last_data_at: Option<Monotonic>,
@@ -63,6 +65,16 @@ impl LinkHealth {
         let mut state = self.lock_state();
         state.problem_warning.print(&problem);
         state.problem = Some((read_monotonic_clock(), problem));
+    }
+
+    /// For an output that dials a server. `None` stands for a working connection.
+    pub(crate) fn set_connection_problem(&self, problem: Option<String>) {
+        let mut state = self.lock_state();
+        (state.is_connected, state.failure) = (Some(problem.is_none()), problem);
+    }
+
+    pub fn is_connected(&self) -> Option<bool> {
+        self.lock_state().is_connected
     }
 
     pub fn describe_problem(&self, now: Monotonic) -> Option<String> {

@@ -1,6 +1,7 @@
 //! A byte stream to a receiver or an autopilot, reopened whenever it fails or falls silent.
 
 mod health;
+mod lines;
 mod route;
 
 use std::fmt;
@@ -20,6 +21,7 @@ use socket2::{SockRef, TcpKeepalive};
 
 pub use health::LinkHealth;
 pub(crate) use health::SILENCE_TIMEOUT;
+pub(crate) use lines::{MAX_LINE_BYTES, read_lines};
 pub(crate) use route::check_route_avoids_radio;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
@@ -446,7 +448,10 @@ fn connect_udp(address: SocketAddr, source_port: u16) -> io::Result<UdpSocket> {
     Ok(socket)
 }
 
-fn connect_tcp(address: &str, radio_interface: Option<&str>) -> io::Result<TcpStream> {
+pub(crate) fn connect_tcp(
+    address: impl ToSocketAddrs,
+    radio_interface: Option<&str>,
+) -> io::Result<TcpStream> {
     let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
     for address in address.to_socket_addrs()? {
         result = result.or_else(|_| {

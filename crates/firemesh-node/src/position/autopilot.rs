@@ -7,13 +7,15 @@ use std::thread;
 use std::time::Duration;
 
 use firemesh_interop::mavlink::{
-    AutopilotMonitor, MavMessage, MavlinkDecoder, MavlinkEncoder, MavlinkReader, MessageReadError,
-    MessageSource, StreamRequester, decode_estimate, make_heartbeat,
+    AutopilotMonitor, BatteryMonitor, FlightMonitor, FlightPhase, MavMessage, MavlinkDecoder,
+    MavlinkEncoder, MavlinkReader, MessageReadError, MessageSource, StreamRequester,
+    decode_adsb_vehicle, decode_estimate, make_heartbeat,
 };
 
 use super::sink::EpochSink;
 use super::{OwnPosition, SOURCE_SILENCE_TIMEOUT, lock_mutex};
 use crate::clock::read_monotonic_clock;
+use crate::handle::NodeHandle;
 use crate::link::{Link, LinkAddress, LinkOptions, LinkReader};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,12 +23,15 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(crate) struct Autopilot {
     pub link: Link,
+    system_id: u8,
     encoder: Arc<Mutex<MavlinkEncoder>>,
     state: Arc<Mutex<AutopilotState>>,
 }
 
 struct AutopilotState {
     monitor: AutopilotMonitor,
+    flight: FlightMonitor,
+    battery: BatteryMonitor,
     /// It is `None` until a position source connects.
     requester: Option<StreamRequester>,
     /// What the node's heartbeat says.
@@ -40,6 +45,7 @@ impl Autopilot {
         address: LinkAddress,
         system_id: NonZeroU8,
         radio_interface: Option<&str>,
+        node: NodeHandle,
         own_position: OwnPosition,
         sink: Option<EpochSink>,
     ) -> io::Result<Self> {
@@ -49,12 +55,15 @@ impl Autopilot {
         };
         let state = Arc::new(Mutex::new(AutopilotState {
             monitor: AutopilotMonitor::new(system_id.get()),
+            flight: FlightMonitor::default(),
+            battery: BatteryMonitor::default(),
             requester: None,
             is_node_healthy: true,
         }));
         let mut reader = AutopilotReader {
             system_id: system_id.get(),
             decoder: MavlinkDecoder::new(system_id.get()),
+            node,
             own_position,
             sink,
             state: Arc::clone(&state),
@@ -63,6 +72,7 @@ impl Autopilot {
             link: Link::start(address, options, move |link, stream| {
                 reader.read_messages(link, stream)
             })?,
+            system_id: system_id.get(),
             encoder: Arc::new(Mutex::new(MavlinkEncoder::new(system_id.get()))),
             state,
         };
@@ -88,6 +98,10 @@ impl Autopilot {
         (lock_mutex(&self.state).monitor).is_on_ground(read_monotonic_clock())
     }
 
+    pub fn get_flight_phase(&self) -> Option<FlightPhase> {
+        (lock_mutex(&self.state).flight).get_phase(read_monotonic_clock())
+    }
+
     pub fn is_system_id_shared(&self) -> bool {
         (lock_mutex(&self.state).monitor).is_system_id_shared(read_monotonic_clock())
     }
@@ -102,6 +116,12 @@ impl Autopilot {
         if let Some(requester) = &mut state.requester {
             messages.extend(requester.poll_requests(read_monotonic_clock()));
         }
+        messages.extend(
+            state
+                .flight
+                .poll_request(read_monotonic_clock(), self.system_id),
+        );
+        messages.extend((state.battery).poll_request(read_monotonic_clock(), self.system_id));
         drop(state);
         messages
             .iter()
@@ -112,6 +132,7 @@ impl Autopilot {
 struct AutopilotReader {
     system_id: u8,
     decoder: MavlinkDecoder,
+    node: NodeHandle,
     own_position: OwnPosition,
     sink: Option<EpochSink>,
     state: Arc<Mutex<AutopilotState>>,
@@ -134,7 +155,10 @@ impl AutopilotReader {
             let source = state.monitor.identify_source(now, header, &message);
             let mut epochs = Vec::new();
             if source == MessageSource::OwnAutopilot {
-                if let Some(estimate) = decode_estimate(header, self.system_id, &message) {
+                let estimate = decode_estimate(header, self.system_id, &message);
+                state.flight.observe_message(now, &message, estimate);
+                state.battery.observe_message(now, &message);
+                if let Some(estimate) = estimate {
                     self.own_position.set_estimate(now, estimate);
                 }
                 if self.sink.is_some() {
@@ -151,11 +175,19 @@ impl AutopilotReader {
             let problem = (state.monitor.describe_problem(now))
                 .or_else(|| self.decoder.describe_problem())
                 .or_else(|| state.requester.as_ref()?.describe_problem());
+            let battery = state.battery;
             drop(state);
+            if matches!(message, MavMessage::SYS_STATUS(_)) {
+                (self.node).update_state(|state| state.vehicle_battery = battery);
+            }
             if source != MessageSource::Other {
                 link.select_latest_sender();
             }
             link.health.record_message();
+            // A receiver on board is another component of the vehicle.
+            if let Some(report) = decode_adsb_vehicle(&message) {
+                (self.node).update_state(|state| state.adsb.add_report(now, report));
+            }
             if let Some(problem) = problem {
                 link.health.record_problem(problem);
             }

@@ -10,8 +10,8 @@ use firemesh_interop::gpsd::{GpsdDecoder, format_watch_request};
 use super::datum_flag::DatumFlag;
 use super::flushing_reader::FlushingReader;
 use super::sink::EpochSink;
-use super::{SOURCE_LINK_OPTIONS, lock_mutex, read_lines};
-use crate::link::{Link, LinkAddress, LinkHealth, LinkOptions};
+use super::{SOURCE_LINK_OPTIONS, lock_mutex};
+use crate::link::{Link, LinkAddress, LinkHealth, LinkOptions, read_lines};
 
 /// What all connections share. Lock its fields in their order.
 struct GpsdSource {
@@ -48,6 +48,10 @@ pub(super) fn start_client(
                     link.health.record_message();
                 }
                 source.handle_line(&link.health, |decoder| decoder.decode_line(line));
+                let requests = lock_mutex(&source.decoder).take_requests();
+                if !requests.is_empty() {
+                    link.send_bytes(requests.as_bytes());
+                }
                 source.update_device_links(link, &mut device_links);
             },
         );

@@ -2,6 +2,8 @@
 
 mod autopilot;
 mod datum_flag;
+mod fixed;
+mod flight_duty;
 mod flushing_reader;
 mod gpsd;
 mod nmea;
@@ -10,7 +12,7 @@ mod replay;
 mod sink;
 mod unsigned;
 
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead};
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -19,19 +21,21 @@ use std::time::Duration;
 use serde::Deserialize;
 
 use crate::handle::NodeHandle;
-use crate::link::{LinkAddress, LinkOptions};
+use crate::link::{LinkAddress, LinkOptions, MAX_LINE_BYTES};
 pub use crate::source_health::{SourceHealth, SourceState, SourceStatus, UnsignedPosition};
 pub(crate) use autopilot::Autopilot;
 use datum_flag::DatumFlag;
+pub use fixed::FixedPosition;
+pub(crate) use flight_duty::start_duty_updates;
 pub(crate) use own_position::OwnPosition;
 use sink::EpochSink;
 pub(crate) use sink::GeoidSeparation;
 pub(crate) use unsigned::{find_unsigned_fix, is_newest_fix_misdated};
 
-/// gpsd's longest line is 10,240 bytes. A longer one is read in pieces, which do not parse.
-const MAX_LINE_BYTES: u64 = 16_384;
 /// A source that sends nothing for this long is reconnected, which repeats the node's requests.
 const SOURCE_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// An autopilot reads its receiver on a fast line. This allows for that, and for the link to the node.
+const AUTOPILOT_MAX_DELAY_MS: u16 = 500;
 /// A receiver is sent nothing about any unit, so any route serves.
 const SOURCE_LINK_OPTIONS: LinkOptions = LinkOptions {
     silence_timeout: Some(SOURCE_SILENCE_TIMEOUT),
@@ -44,6 +48,7 @@ const SOURCE_LINK_OPTIONS: LinkOptions = LinkOptions {
 pub enum PositionConfig {
     Nmea {
         link: LinkAddress,
+        max_delay_ms: Option<u16>,
     },
     /// A log, each epoch of which is passed on when the system clock reaches its time.
     NmeaFile {
@@ -57,27 +62,41 @@ pub enum PositionConfig {
         link: LinkAddress,
         /// gpsd's name of the receiver to read, such as `/dev/ttyACM0`.
         device: Option<String>,
+        max_delay_ms: Option<u16>,
     },
     Mavlink {
         link: LinkAddress,
         #[serde(default = "get_default_system_id")]
         system_id: NonZeroU8,
+        max_delay_ms: Option<u16>,
     },
 }
 
 impl PositionConfig {
     fn format_name(&self) -> String {
         match self {
-            Self::Nmea { link } => format!("nmea {link}"),
+            Self::Nmea { link, .. } => format!("nmea {link}"),
             Self::NmeaFile { path, .. } => format!("nmea_file {}", path.display()),
             Self::Gpsd { link, .. } => format!("gpsd {link}"),
-            Self::Mavlink { link, system_id } => format!("mavlink {link}, system {system_id}"),
+            Self::Mavlink {
+                link, system_id, ..
+            } => format!("mavlink {link}, system {system_id}"),
         }
+    }
+
+    /// Returns the longest time from an epoch to its arrival, if the operator has stated it.
+    pub(crate) fn get_max_delay(&self) -> Option<Duration> {
+        let delay_ms = match self {
+            Self::Nmea { max_delay_ms, .. } | Self::Gpsd { max_delay_ms, .. } => *max_delay_ms,
+            Self::Mavlink { max_delay_ms, .. } => max_delay_ms.or(Some(AUTOPILOT_MAX_DELAY_MS)),
+            Self::NmeaFile { .. } => None,
+        };
+        delay_ms.map(|delay_ms| Duration::from_millis(delay_ms.into()))
     }
 
     pub(crate) fn get_link(&self) -> Option<&LinkAddress> {
         match self {
-            Self::Nmea { link } | Self::Gpsd { link, .. } | Self::Mavlink { link, .. } => {
+            Self::Nmea { link, .. } | Self::Gpsd { link, .. } | Self::Mavlink { link, .. } => {
                 Some(link)
             }
             Self::NmeaFile { .. } => None,
@@ -121,22 +140,26 @@ pub(crate) fn start_source(
             replay::start_playback(path, *shift_to_now, sink)?;
             return Ok(source);
         }
-        Some(PositionConfig::Nmea { link }) => {
+        Some(PositionConfig::Nmea { link, .. }) => {
             nmea::start_receiver(link.clone(), DatumFlag::open(state_directory)?, sink)?
         }
-        Some(PositionConfig::Gpsd { link, device }) => {
+        Some(PositionConfig::Gpsd { link, device, .. }) => {
             let datum_flag = DatumFlag::open(state_directory)?;
             gpsd::start_client(link.clone(), device.clone(), datum_flag, sink)?
         }
-        Some(PositionConfig::Mavlink { link, system_id }) => {
+        Some(PositionConfig::Mavlink {
+            link, system_id, ..
+        }) => {
             let own_position = source.own_position.clone();
             let autopilot = Autopilot::start(
                 link.clone(),
                 *system_id,
                 radio_interface,
+                handle.clone(),
                 own_position,
                 Some(sink),
             )?;
+            start_duty_updates(autopilot.clone(), handle.clone())?;
             source.autopilot.insert(autopilot).link.clone()
         }
     };
@@ -150,20 +173,6 @@ pub(crate) fn start_source(
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// Calls `handle_line` with each line of `reader` until its end, in bounded memory.
-fn read_lines(mut reader: impl BufRead, mut handle_line: impl FnMut(&[u8])) -> io::Result<()> {
-    let mut line = Vec::new();
-    while (&mut reader)
-        .take(MAX_LINE_BYTES)
-        .read_until(b'\n', &mut line)?
-        > 0
-    {
-        handle_line(&line);
-        line.clear();
-    }
-    Ok(())
 }
 
 /// Calls `handle_sentence` with each NMEA sentence of `reader` until its end, in bounded memory.

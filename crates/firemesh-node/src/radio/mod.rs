@@ -1,6 +1,8 @@
 //! The one interface between the node and its radio.
 
+pub mod absent;
 pub mod pacer;
+pub mod second;
 pub mod stand_in;
 pub mod udp;
 
@@ -8,8 +10,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 
-use firemesh_types::{FeedEvent, FrameType, GnssEpoch, HopKey, Monotonic, RadioProfile};
+use firemesh_proto::{Input, Output, Protocol};
+use firemesh_types::{FeedEvent, FrameType, GnssEpoch, HopKey, LinkId, Monotonic, RadioProfile};
 use serde::{Deserialize, Serialize};
+
+use crate::clock::read_monotonic_clock;
 
 /// The `[radio.KIND]` table of the configuration.
 #[derive(Debug, Deserialize)]
@@ -19,6 +24,12 @@ pub enum RadioConfig {
     Udp(udp::UdpConfig),
     /// The simulated channel of `firemesh run`.
     StandIn(stand_in::StandInConfig),
+}
+
+impl RadioConfig {
+    pub fn is_absent(&self) -> bool {
+        matches!(self, Self::StandIn(config) if config.is_absent)
+    }
 }
 
 /// A broadcast radio. The protocol thread calls every method, so none may wait for the air.
@@ -99,6 +110,47 @@ pub trait Radio {
     fn send_harness_message(&mut self, _message: &[u8]) {}
 }
 
+/// Hands a bounded number of the radio's waiting events to `observe`, and then to `protocol`.
+/// Until `receive_time` the protocol chose not to read frames, so that wait is no lag.
+pub(crate) fn pass_events(
+    radio: &mut dyn Radio,
+    link: LinkId,
+    receive_time: Monotonic,
+    protocol: &mut dyn Protocol,
+    outputs: &mut Vec<Output>,
+    mut observe: impl FnMut(&RadioEvent<'_>),
+) -> io::Result<()> {
+    let undecryptable_count = radio.get_undecryptable_count();
+    radio.receive(&mut |event| {
+        observe(&event);
+        // Read for each event, because this thread can lose the CPU at any point.
+        let now = read_monotonic_clock();
+        let input = match event {
+            RadioEvent::Frame(frame) => Input::Frame(link, frame),
+            RadioEvent::Arrival(arrived_at) => {
+                Input::ReceiveLag(link, now - arrived_at.max(receive_time).min(now))
+            }
+            RadioEvent::FramesSent(frame_count) => Input::FramesSent(link, frame_count),
+            RadioEvent::Dwell(dwell_index) => Input::Dwell(link, dwell_index),
+            RadioEvent::Gnss { epoch, read_at } => Input::Gnss {
+                epoch,
+                queue_delay: now - read_at,
+            },
+            RadioEvent::Record(record) => Input::Record(record),
+            RadioEvent::Harness(message) => Input::Harness(message),
+        };
+        protocol.handle_input(now, input, outputs);
+    })?;
+    if radio.get_undecryptable_count() > undecryptable_count {
+        protocol.handle_input(
+            read_monotonic_clock(),
+            Input::UndecryptableFrames(link),
+            outputs,
+        );
+    }
+    Ok(())
+}
+
 /// What repeats each broadcast beneath the node, which multiplies the airtime of every frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -113,6 +165,8 @@ pub enum BroadcastRepeater {
 #[derive(Debug)]
 pub enum RadioEvent<'a> {
     Frame(&'a [u8]),
+    /// When the host received the following frame. Without it, that is now.
+    Arrival(Monotonic),
     /// This many more of the node's own frames have left the queue.
     FramesSent(usize),
     /// The dwell in which the following frames, received or sent, started. Reported on each change.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::ignore_not_found;
 
-pub(super) const ALERT_LOSSES_FILE_NAME: &str = "alert-losses";
+pub(crate) const ALERT_LOSSES_FILE_NAME: &str = "alert-losses";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AlertLosses {
@@ -29,14 +29,16 @@ impl AlertLosses {
     pub fn read(state_directory: &Path) -> io::Result<Self> {
         let path = state_directory.join(ALERT_LOSSES_FILE_NAME);
         let bytes = ignore_not_found(std::fs::read(path).map(Some))?;
+        Ok(bytes.map_or_else(Self::default, |bytes| Self::decode(&bytes)))
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Self {
         // A damaged file still shows that something was lost.
         let unknown_loss = Self {
             unwritten: LostEntries::from_time(None),
             ..Self::default()
         };
-        Ok(bytes.map_or_else(Self::default, |bytes| {
-            serde_json::from_slice(&bytes).unwrap_or(unknown_loss)
-        }))
+        serde_json::from_slice(bytes).unwrap_or(unknown_loss)
     }
 }
 
@@ -58,13 +60,16 @@ impl LostEntries {
     }
 
     pub(super) fn add_lines(&mut self, lines: &[u8]) {
-        #[derive(Deserialize)]
-        struct Line {
-            time_ms: Option<UnixMs>,
-        }
         for line in lines.split_inclusive(|&byte| byte == b'\n') {
-            let line = serde_json::from_slice::<Line>(line).ok();
-            self.add_entries(Self::from_time(line.and_then(|line| line.time_ms)));
+            self.add_entries(Self::from_time(parse_line_time_ms(line)));
         }
     }
+}
+
+pub(crate) fn parse_line_time_ms(line: &[u8]) -> Option<UnixMs> {
+    #[derive(Deserialize)]
+    struct Line {
+        time_ms: Option<UnixMs>,
+    }
+    serde_json::from_slice::<Line>(line).ok()?.time_ms
 }

@@ -1,4 +1,5 @@
-//! The incident's history: the segments that the protocol no longer needs, and the alert log.
+//! The incident's history: the segments that the protocol no longer needs, and the alert log, which
+//! has the messages too.
 //!
 //! A segment is renamed, so no bundle is written twice. Files are numbered as they are added and
 //! removed in that order, so a wrong clock cannot decide what is lost.
@@ -8,6 +9,7 @@ use std::fmt;
 use std::fs;
 use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use firemesh_types::Slot;
@@ -23,6 +25,8 @@ use crate::warning::ThrottledWarning;
 pub struct HistoryConfig {
     /// Past it, the oldest files are removed.
     pub max_disk_mib: u32,
+    /// How far back gaps are filled from the backhaul's peers. `None` leaves it to the node's role.
+    pub fill_hours: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +34,8 @@ pub(crate) struct ArchiveFile {
     pub number: u64,
     /// `None` for a part of the alert log.
     pub first_slot: Option<Slot>,
+    /// It holds bundles from a peer's history, and was never in use.
+    pub is_filled: bool,
 }
 
 pub struct Archive {
@@ -37,6 +43,8 @@ pub struct Archive {
     max_bytes: u64,
     /// Read at the first write, so that a day of files does not delay the boot.
     index: Mutex<Option<Index>>,
+    /// The latest first slot of the segments that this boot has removed, or 0.
+    max_removed_slot: AtomicU64,
 }
 
 #[derive(Default)]
@@ -54,6 +62,8 @@ struct Index {
 
 pub(super) const PREFIX: &str = "archive-";
 const ALERT_SUFFIX: &str = "alerts";
+const FILLED_SUFFIX: &str = "-filled";
+const FILLING_FILE_NAME: &str = "filled.tmp";
 const BLOCK_BYTES: u64 = 4096;
 /// With less free space the archive stops growing, so that keys and proofs can still be stored.
 /// A disk under four times this size keeps a quarter free.
@@ -66,7 +76,10 @@ const MAX_ALERT_FILE_LAG: usize = 60;
 
 impl Default for HistoryConfig {
     fn default() -> Self {
-        Self { max_disk_mib: 2048 }
+        Self {
+            max_disk_mib: 2048,
+            fill_hours: None,
+        }
     }
 }
 
@@ -76,6 +89,7 @@ impl Archive {
             disk,
             max_bytes: u64::from(config.max_disk_mib) << 20,
             index: Mutex::default(),
+            max_removed_slot: AtomicU64::new(0),
         }
     }
 
@@ -91,6 +105,33 @@ impl Archive {
             index.add_file(file, length);
             Ok(())
         })
+    }
+
+    /// The file is not synced, because whatever a power loss takes is filled again.
+    pub(crate) fn add_filled_segment(
+        &self,
+        first_slot: Slot,
+        bytes: &[u8],
+    ) -> io::Result<ArchiveFile> {
+        let mut added_file = None;
+        self.update_index(|index| {
+            let file = ArchiveFile {
+                is_filled: true,
+                ..index.number_file(Some(first_slot))
+            };
+            // A reader takes an archived file for complete.
+            let path = self.disk.path.join(FILLING_FILE_NAME);
+            ignore_not_found(fs::remove_file(&path))?;
+            self.disk.append_to_file(FILLING_FILE_NAME, bytes)?;
+            fs::rename(path, self.disk.path.join(file.to_string()))?;
+            index.add_file(*added_file.insert(file), bytes.len() as u64);
+            Ok(())
+        })?;
+        Ok(added_file.expect("the update has run"))
+    }
+
+    pub(crate) fn get_max_removed_slot(&self) -> Option<Slot> {
+        Some(self.max_removed_slot.load(Ordering::Relaxed)).filter(|slot| *slot > 0)
     }
 
     pub fn append_alerts(&self, lines: &[u8]) -> io::Result<()> {
@@ -146,6 +187,7 @@ impl Archive {
         // First, so that a crash hides no removal.
         result = result.and(self.store_losses(index));
         for file in removed_files {
+            (self.max_removed_slot).fetch_max(file.first_slot.unwrap_or(0), Ordering::Relaxed);
             let path = self.disk.path.join(file.to_string());
             result = result.and(ignore_not_found(fs::remove_file(path)));
         }
@@ -212,6 +254,7 @@ impl Index {
         ArchiveFile {
             number: self.next_number,
             first_slot,
+            is_filled: false,
         }
     }
 
@@ -236,22 +279,40 @@ impl Index {
 impl fmt::Display for ArchiveFile {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.first_slot {
+            Some(slot) if self.is_filled => {
+                write!(formatter, "{PREFIX}{}-{slot}{FILLED_SUFFIX}", self.number)
+            }
             Some(slot) => write!(formatter, "{PREFIX}{}-{slot}", self.number),
             None => write!(formatter, "{PREFIX}{}-{ALERT_SUFFIX}", self.number),
         }
     }
 }
 
-/// Returns the oldest first.
-pub(crate) fn list_archive_files(directory: &Path) -> io::Result<Vec<ArchiveFile>> {
-    list_files(directory, |name| {
+impl ArchiveFile {
+    pub fn parse_name(name: &str) -> Option<Self> {
         let (number, content) = name.strip_prefix(PREFIX)?.split_once('-')?;
-        let file = ArchiveFile {
+        let file = Self {
             number: number.parse().ok()?,
-            first_slot: content.parse().ok(),
+            first_slot: content.trim_end_matches(FILLED_SUFFIX).parse().ok(),
+            is_filled: content.ends_with(FILLED_SUFFIX),
         };
         (file.to_string() == name).then_some(file)
-    })
+    }
+}
+
+/// Returns the oldest first.
+pub(crate) fn list_archive_files(directory: &Path) -> io::Result<Vec<ArchiveFile>> {
+    list_files(directory, ArchiveFile::parse_name)
+}
+
+/// Visits the lines of the alert log, oldest first.
+pub(crate) fn visit_log_lines(directory: &Path, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
+    let files = list_archive_files(directory)?;
+    for file in files.iter().filter(|file| file.first_slot.is_none()) {
+        let bytes = ignore_not_found(fs::read(directory.join(file.to_string())))?;
+        (bytes.split_inclusive(|&byte| byte == b'\n')).for_each(&mut visit);
+    }
+    Ok(())
 }
 
 fn round_to_blocks(length: u64) -> u64 {

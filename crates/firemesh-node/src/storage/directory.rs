@@ -17,6 +17,7 @@ use super::archive::{Archive, HistoryConfig};
 use super::counter::{COUNTER_FILE_NAME, CounterFile};
 use super::disk::{Disk, DiskObserver, ignore_not_found, list_files, read_file_instance_id};
 use super::incident::{VerifyContents, select_incident};
+use super::message_log::encode_message_lines;
 use super::picture::{PICTURE_FILE_NAME, PictureFile};
 use super::reserve::{fill_reserve, replace_with_reserve};
 use crate::warning::print_warning;
@@ -104,6 +105,9 @@ impl StateDirectory {
     }
 
     pub fn append_to_file(&mut self, file: StateFile, bytes: &[u8]) -> io::Result<()> {
+        if let (StateFile::MessageLog, Some(archive)) = (file, &self.archive) {
+            return archive.append_alerts(&encode_message_lines(bytes));
+        }
         self.appended_files.insert(file);
         self.disk.append_to_file(&format_file_name(file), bytes)
     }
@@ -158,6 +162,7 @@ impl StateDirectory {
             counter: counter_bytes,
             records: load_file(StateFile::Records),
             heads: load_file(StateFile::Heads),
+            messages: load_file(StateFile::Messages),
             history_segments: list_history_segments(path)?,
             picture: Vec::new(),
         };
@@ -212,13 +217,19 @@ fn check_version(disk: &Disk) -> anyhow::Result<()> {
 }
 
 pub(crate) fn list_history_segments(path: &Path) -> io::Result<Vec<u64>> {
-    list_files(path, |name| name.strip_prefix(HISTORY_PREFIX)?.parse().ok())
+    list_files(path, parse_segment_name)
+}
+
+pub(crate) fn parse_segment_name(name: &str) -> Option<u64> {
+    name.strip_prefix(HISTORY_PREFIX)?.parse().ok()
 }
 
 pub(crate) fn format_file_name(file: StateFile) -> String {
     match file {
         StateFile::Counter => COUNTER_FILE_NAME.to_owned(),
         StateFile::Records => "records".to_owned(),
+        StateFile::Messages => "messages".to_owned(),
+        StateFile::MessageLog => "message-log".to_owned(),
         StateFile::Heads => "heads".to_owned(),
         StateFile::Identity => "identity".to_owned(),
         StateFile::Picture => PICTURE_FILE_NAME.to_owned(),

@@ -97,6 +97,7 @@ fn move_files(from: &Path, to: &Path) -> io::Result<bool> {
 fn is_incident_file(name: &str) -> bool {
     let files = [
         StateFile::Records,
+        StateFile::Messages,
         StateFile::Heads,
         StateFile::Identity,
         StateFile::Picture,

@@ -192,6 +192,7 @@ mod tests {
             trust: Trust::Revoked,
             suspicion: Some(Suspicion::FrequentRestarts),
             is_from_before_restart: false,
+            age_offset_ms: 0,
         }
     }
 

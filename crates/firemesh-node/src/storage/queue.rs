@@ -168,7 +168,7 @@ impl DiskQueue {
 
     /// Returns whether the last store of a file that the protocol stores again has failed.
     pub fn has_unsaved_state(&self) -> bool {
-        [StateFile::Records, StateFile::Heads]
+        [StateFile::Records, StateFile::Messages, StateFile::Heads]
             .iter()
             .any(|file| self.unsaved_files.contains(file))
     }

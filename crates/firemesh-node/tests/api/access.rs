@@ -81,6 +81,36 @@ fn token_guards_every_documented_path() {
 }
 
 #[test]
+fn read_token_reads_and_posts_nothing() {
+    const READ_TOKEN: &str = "fedcba9876543210";
+    let directory = tempfile::tempdir().unwrap();
+    let [token_file, read_token_file] = [TOKEN, READ_TOKEN].map(|token| {
+        let path = directory.path().join(token);
+        fs::write(&path, token).unwrap();
+        path
+    });
+    let table = format!("token_file = {token_file:?}\nread_token_file = {read_token_file:?}");
+    let server = Server::start(20, &table).unwrap();
+    let send_request = |token, path: &str, body: &[u8]| {
+        let headers = [("authorization", &*format!("Bearer {token}"))];
+        server.send_request(path, &headers, body).status().as_u16()
+    };
+    assert_eq!(send_request(READ_TOKEN, "/v1/messages", b""), 200);
+    let description = server.get_json("/v1/openapi.json");
+    let paths = description["paths"].as_object().unwrap().iter();
+    let post_paths = Vec::from_iter(paths.filter(|(_, item)| item.get("post").is_some()));
+    assert!(post_paths.len() >= 8);
+    for (path, _) in post_paths {
+        let path = path.replace(['{', '}'], "");
+        // The full token passes, and then lacks the content type.
+        let codes = ["", READ_TOKEN, TOKEN].map(|token| send_request(token, &path, b"{}"));
+        assert_eq!(codes, [401, 403, 415], "{path}");
+    }
+    let error = get_start_error(&format!("read_token_file = {read_token_file:?}"));
+    assert!(error.contains("api.read_token_file needs api.token_file"));
+}
+
+#[test]
 fn only_a_loopback_host_header_is_served_without_a_token() {
     let server = Server::start(20, "").unwrap();
     let get_code = |host| server.get_status_code("/v1/picture", &[("host", host)]);

@@ -39,7 +39,7 @@ pub fn create_node(unit_count: u16) -> NodeHandle {
         let callsign = match (unit, kind) {
             (MARKUP_UNIT, _) => MARKUP_CALLSIGN.to_owned(),
             (_, UnitKind::Crew) => format!("Crew {unit}"),
-            (_, UnitKind::Drone) => format!("Drone {unit}"),
+            _ => format!("Drone {unit}"),
         };
         state.apply_event(&FeedEvent::Enrolled(UnitProfile {
             unit: UnitId(unit),
@@ -73,6 +73,16 @@ pub fn create_node(unit_count: u16) -> NodeHandle {
     state.apply_event(&FeedEvent::TimeSet(TimeBase { offset_micros }));
     NodeHandle::new(state, |command| match command {
         Command::ExportProof { reply, .. } => reply.send(Some(PROOF_FILE.to_vec())).unwrap(),
+        Command::ExportLinkModel { reply } => {
+            let model = firemesh_types::LinkModel {
+                ranges_m: [Some(1500.0), Some(6000.0), None],
+                blocked_links: vec![[UnitId(0), UnitId(1)]],
+                fading_loss: 0.0,
+                radio: Default::default(),
+                slot_ms: 500,
+            };
+            reply.send(Some(model)).unwrap();
+        }
         Command::ExportRecords { reply } => reply.send(Default::default()).unwrap(),
         Command::SubmitRecords { file, reply } => {
             let result = (file == RECORD_FILE)
@@ -94,7 +104,7 @@ pub fn move_units(state: &mut NodeState, now_ms: UnixMs) {
         let mut random = ChaCha8Rng::seed_from_u64(if is_conflicting { 1 } else { unit.into() });
         let (radius_m, speed_mps, altitude_m) = match get_kind(unit) {
             UnitKind::Crew => (120.0, 1.5, 900.0),
-            UnitKind::Drone => (600.0, 18.0, random.random_range(960.0..1400.0)),
+            _ => (600.0, 18.0, random.random_range(960.0..1400.0)),
         };
         let edge_offset_m = match unit {
             BURNED_GROUND_UNIT => -900.0,
@@ -141,6 +151,7 @@ pub fn move_units(state: &mut NodeState, now_ms: UnixMs) {
             },
             suspicion: (unit == SUSPECT_UNIT).then_some(Suspicion::ImpossibleJump),
             is_from_before_restart: false,
+            age_offset_ms: 0,
         }));
     }
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod ages;
+mod fleet;
 mod incident;
 mod refusals;
 mod responses;

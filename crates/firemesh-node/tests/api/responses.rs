@@ -22,7 +22,7 @@ fn get_picture(server: &Server) -> Picture {
     serde_json::from_value(server.get_json("/v1/picture")).unwrap()
 }
 
-fn assert_matches_openapi(server: &Server) {
+pub fn assert_matches_openapi(server: &Server) {
     let description = server.get_json("/v1/openapi.json");
     let mut checked_count = 0;
     for (path, item) in description["paths"].as_object().unwrap() {
@@ -306,6 +306,16 @@ fn event_stream_repeats_picture_alerts_and_status() {
     let [first, second] = [1, 10]
         .map(|index| serde_json::from_str::<Picture>(&lines[index]["data: ".len()..]).unwrap());
     assert!(second.time > first.time);
+}
+
+#[test]
+fn event_stream_adds_the_messages_on_request() {
+    let server = Server::start(20, API_TABLE).unwrap();
+    let response = server.send_request("/v1/events?messages=true", &[], &[]);
+    let lines = BufReader::new(response.into_body().into_reader()).lines();
+    let lines = Vec::from_iter(lines.skip(9).take(2).map(Result::unwrap));
+    let expected = format!("data: {}", server.get_text("/v1/messages"));
+    assert_eq!(lines, ["event: messages", &expected]);
 }
 
 #[test]

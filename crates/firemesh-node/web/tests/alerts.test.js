@@ -203,6 +203,19 @@ test("a revoked crew's later report raises an alert at its own position, beside 
   await saveScreenshot(page, "phone-report");
 });
 
+test("a report that arrives after the tap comes into view, and stays there under a notice", async () => {
+  const { page, child, moveUnit } = await openIncident(DEVICES.phone);
+  await selectUnit(page, "Crew 7");
+  await sendCommand(child, { retired_key_report: { unit: 7, east_m: -300 } });
+  await waitForText(page, "#unit-directions", "Later report");
+  await page.tap("#alert-notice-dismiss");
+  assert.ok(await findOnMap(page, "?"), "the late report is not on the map");
+  await moveUnit(15, -300);
+  await waitForText(page, "#alert-notice", "Crew 15");
+  assert.ok(await findOnMap(page, "?"), "the notice has displaced the report");
+  assert.ok(await findOnMap(page, SELECTION_RADIUS_PX), "the notice covers the entry");
+});
+
 test("a live crew in burned ground heads the roll call, and one near it precedes the healthy", async () => {
   const { page, moveUnit } = await openIncident();
   await moveUnit(15, 30);

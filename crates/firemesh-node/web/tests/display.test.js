@@ -19,6 +19,7 @@ import {
   searchUnits,
   selectUnit,
   startSyntheticMap,
+  stopMonotonicClock,
   stopServers,
   waitForText,
 } from "./support.js";
@@ -27,6 +28,8 @@ import {
 
 /** As in alert-list.js. */
 const TAP_LOCK_MS = 700;
+/** As in row-hold.js. */
+const [INTERACTION_TIMEOUT_MS, MIN_MOVE_INTERVAL_MS] = [3000, 5000];
 
 const browser = await launchBrowser();
 /** @type {string[]} */
@@ -58,6 +61,8 @@ async function getMetresPerPixel(page) {
 
 test("the roll call of 1,200 units puts burned ground and then the oldest first and scrolls to the last", async () => {
   const { page } = await openIncident(1200);
+  // While the page stalls for over 1.6 s, the live units are stale, and then they keep their rows for a while.
+  await waitForText(page, ".unit-row:nth-child(8)", /^Crew 5\D/);
   const callsigns = await page.locator(".unit-row b").allTextContents();
   assert.deepEqual(
     callsigns.slice(0, 8),
@@ -86,7 +91,7 @@ test("every two symbols differ in outline, whatever their colour", async () => {
       return [...pixels].filter((_, index) => index % 4 === 3).map((alpha) => alpha > 127);
     }),
   );
-  assert.equal(masks.length, 8);
+  assert.equal(masks.length, 11);
   masks.forEach((first, index) => {
     for (const second of masks.slice(index + 1)) {
       assert.ok(first.filter((isOpaque, pixel) => isOpaque !== second[pixel]).length > 100);
@@ -146,9 +151,13 @@ for (const [name, device] of Object.entries(DEVICES)) {
     const { page } = await openIncident(600, device);
     await replaceAlerts(page, 161);
     const checkMark = await findFirstCheckMark(page);
+    // On a busy host, the first tap can take longer than the lock.
+    const advanceClock = await stopMonotonicClock(page);
     await page.touchscreen.tap(...checkMark);
+    await advanceClock(TAP_LOCK_MS - 1);
     await page.touchscreen.tap(...checkMark);
     assert.deepEqual(await listAcknowledgedUnits(page), [20]);
+    await advanceClock(INTERACTION_TIMEOUT_MS + MIN_MOVE_INTERVAL_MS);
     await waitForText(page, "#alert-list li:last-child", /acknowledged.*Unit 20\./);
 
     await page.reload();

@@ -306,3 +306,22 @@ test("the own unit is at its receiver's position while the node cannot sign", as
   await waitForText(page, "#unit-subtitle", "Unsigned position");
   await waitForText(page, "#readout", /12°\s20\.740′\sN/);
 });
+
+test("a viewer has no fault while one hub is connected, and a banner once none is", async () => {
+  /** @type {{address: string, problem: string | null}[]} */
+  const hubs = [
+    { address: "east:7700", problem: "timed out" },
+    { address: "west:7700", problem: null },
+  ];
+  const { page } = await openIncident({
+    status: (status) => {
+      Object.assign(status.mesh, { signing: "viewer", backhaul: { hubs, peers: [] } });
+      status.position_source = { name: "nmea", state: "fix", problem: null, unsigned_position: null };
+    },
+  });
+  await page.getByRole("tab", { name: "Mesh health" }).click();
+  await waitForText(page, "#health", "Hubeast:7700: timed outHubwest:7700: connected");
+  assert.equal(await page.locator("#banner").isVisible(), false);
+  hubs[1].problem = "refused";
+  await waitForText(page, "#banner", "No backhaul");
+});

@@ -12,6 +12,7 @@ import {
   openEditedIncident,
   saveScreenshot,
   searchUnits,
+  stopMonotonicClock,
   stopServers,
   waitForText,
 } from "./support.js";
@@ -36,10 +37,7 @@ async function openWithManualClock(editors) {
   const map = await openEditedIncident(browser, { ...editors, status: numberStatus }, DEVICES.phone);
   const { page } = map;
   faults = map.faults;
-  await page.evaluate(() => {
-    const clock = Object.assign(performance, { nowMs: performance.now() });
-    performance.now = () => clock.nowMs;
-  });
+  const advanceClock = await stopMonotonicClock(page);
   /** Resolves once the page shows answers that it has requested after the call. */
   const waitForAnswers = async () => {
     // The first numbered status may accompany older answers of the other endpoints.
@@ -48,7 +46,6 @@ async function openWithManualClock(editors) {
       await page.waitForFunction((text) => document.getElementById("node-name")?.textContent.includes(text), text);
     }
   };
-  const advanceClock = (/** @type {number} */ durationMs) => page.evaluate(`performance.nowMs += ${durationMs}`);
   return { page, waitForAnswers, advanceClock };
 }
 

@@ -15,6 +15,10 @@ export const MARKUP_CALLSIGN = '<img src=x onerror=alert(1)>&"';
 /** The circle around the selected unit. */
 export const SELECTION_RADIUS_PX = 19;
 
+/** The tests' own loopback subnet. On 127.0.0.1, another program could take the port of a killed server. */
+export const SUBNET = `127.77.${process.pid % 256}`;
+const DRAW_TIMEOUT_MS = 30_000;
+
 /** @type {Record<"phone" | "tablet", BrowserContextOptions>} */
 export const DEVICES = {
   phone: { viewport: { width: 390, height: 844 }, hasTouch: true, isMobile: true, deviceScaleFactor: 2 },
@@ -50,7 +54,7 @@ export function startServer(program, programArguments) {
 }
 
 /** @type {(unitCount: number, apiTable?: string, address?: string) => ReturnType<typeof startServer>} */
-export function startSyntheticMap(unitCount, apiTable = "", address = "127.0.0.1:0") {
+export function startSyntheticMap(unitCount, apiTable = "", address = `${SUBNET}.100:0`) {
   return startServer("debug/examples/synthetic_map", [String(unitCount), `listen = '${address}'\n${apiTable}`]);
 }
 
@@ -147,6 +151,18 @@ export function waitForText(page, selector, hasText) {
 }
 
 /**
+ * From now on, the page's monotonic clock moves only through the returned function.
+ * @param {Page} page
+ */
+export async function stopMonotonicClock(page) {
+  await page.evaluate(() => {
+    const clock = Object.assign(performance, { nowMs: performance.now() });
+    performance.now = () => clock.nowMs;
+  });
+  return (/** @type {number} */ durationMs) => page.evaluate(`performance.nowMs += ${durationMs}`);
+}
+
+/**
  * Returns whether the element's centre is on the screen and uncovered.
  * @param {Locator} locator
  */
@@ -199,8 +215,9 @@ export async function selectUnit(page, callsign) {
  */
 export function findOnMap(page, textOrRadius) {
   return page.evaluate(
-    (target) =>
-      new Promise((resolve) => {
+    ([target, timeoutMs]) =>
+      new Promise((resolve, reject) => {
+        setTimeout(() => reject(new Error(`the map has not drawn ${target} in ${timeoutMs} ms`)), timeoutMs);
         const canvas = /** @type {HTMLCanvasElement} */ (document.getElementById("map"));
         const context = /** @type {any} */ (canvas.getContext("2d"));
         const method = typeof target === "string" ? "fillText" : "arc";
@@ -214,8 +231,23 @@ export function findOnMap(page, textOrRadius) {
           resolve(document.elementFromPoint(x, y) === canvas ? { x, y } : null);
         };
       }),
-    textOrRadius,
+    /** @type {const} */ ([textOrRadius, DRAW_TIMEOUT_MS]),
   );
+}
+
+/**
+ * Waits until the button has faded in, because it ignores taps until then. Each move starts that anew.
+ * @type {(page: Page, list: string, name: string) => Promise<void>}
+ */
+export async function pressRowButton(page, list, name) {
+  const button = page.locator(list).getByRole("button", { name }).first();
+  await button.evaluate(async (element) => {
+    do {
+      await Promise.all(element.getAnimations().map(({ finished }) => finished));
+      await new Promise((resolve) => setTimeout(resolve, 100));
+    } while (element.getAnimations().length > 0);
+  });
+  await button.click();
 }
 
 /**

@@ -1,9 +1,12 @@
 //! Takes a verified bundle: shows it, tests it against what the node holds, and makes it live.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use firemesh_dissemination::context::{Context, Received};
 use firemesh_dissemination::state::store::LiveItem;
+use firemesh_dissemination::tasks::local_scope::limit_scope;
+use firemesh_dissemination::tasks::pruner::prune_item;
 use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_log::{Bundle, Run, VerifiedBundle};
 use firemesh_replica::item::encode_report_item;
@@ -13,8 +16,8 @@ use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 use crate::composition::try_prove;
 use crate::parameters::*;
 use crate::tasks::catch_up::CatchUp;
-use crate::tasks::catch_up::shifted_heads::is_before_shifted_head;
-use crate::tasks::fork_search::compare_with_history;
+use crate::tasks::forks::compare_with_history;
+use crate::tasks::imports::{get_import_lifetime_ms, is_imported_bundle, schedule_import};
 use crate::tasks::stored_spans::StoredSpans;
 
 /// How a verified bundle came to this node.
@@ -23,24 +26,23 @@ pub enum Source {
     Neighbour,
     Collector,
     Disk,
+    /// The gateway decides whether it goes on the radio.
+    Backhaul,
 }
 
+#[derive(Default)]
 pub struct Acceptance {
     pub catch_up: CatchUp,
     /// For each bundle that has brought silent heads: its sender, and one of their units.
     pub new_silent_heads: Vec<(UnitId, UnitId)>,
+    /// The bundles that have brought a run, until the gateway takes them. `None` without one.
+    pub new_bundles: Option<Vec<(VerifiedBundle, Received, Source)>>,
+    /// Such a node plans no forwarders.
+    pub has_no_radio: bool,
     stored_spans: StoredSpans,
 }
 
 impl Acceptance {
-    pub fn new(heads_file: &[u8]) -> Self {
-        Self {
-            catch_up: CatchUp::new(heads_file),
-            new_silent_heads: Vec::new(),
-            stored_spans: StoredSpans::default(),
-        }
-    }
-
     pub fn accept_bundle(
         &mut self,
         context: &mut Context,
@@ -50,7 +52,7 @@ impl Acceptance {
     ) {
         let slot = bundle.slot();
         // Time has stepped back during the verification.
-        if slot > context.time.slot + 1 {
+        if slot > context.get_max_peer_slot() {
             return;
         }
         context.replica.prefetch_members(bundle);
@@ -61,15 +63,27 @@ impl Acceptance {
         });
         let age_ms = context.get_slot_age_ms(slot);
         tracing::trace!(item.id, age_ms, sender = ?item.sender.map(|unit| unit.0), "bundle accepted");
+        let is_live =
+            slot >= context.timing.get_silence_cutoff(context.time.slot) && source != Source::Disk;
+        let is_import = is_imported_bundle(context, bundle);
+        let lifetime_ms = if is_import {
+            get_import_lifetime_ms(context)
+        } else {
+            context.get_live_ms(slot)
+        };
         let mut needs_history = is_beyond_ledger(context, bundle);
-        let is_outdated = source != Source::Collector && is_from_before_heal(context, bundle);
+        let is_outdated =
+            source != Source::Collector && !is_import && is_from_before_heal(context, bundle);
         let (mut head_units, mut forks, mut has_new_run) = (Vec::new(), Vec::new(), false);
         for (run_index, run) in bundle.runs().iter().enumerate() {
             let key = run.certificate.key;
             let comparison = context.replica.ledger.compare_run(run);
             let is_marked = comparison == Comparison::Rival
                 && context.replica.directory.get_proof(key).is_some();
-            let is_abandoned = is_before_shifted_head(context, run);
+            let order = (context.replica).compare_with_head(context.time, run, is_live);
+            if order.is_gt() {
+                context.replica.supersede_entry(context.time, run, is_live);
+            }
             if comparison != Comparison::Known && !is_marked {
                 has_new_run = true;
                 needs_history |= comparison == Comparison::Rival;
@@ -80,19 +94,25 @@ impl Acceptance {
                         .insert_run(run)
                         .map(|runs| (key, runs)),
                 );
-                if !is_abandoned {
-                    (context.replica).show_run(
-                        context.time,
-                        bundle,
-                        run_index,
-                        &mut context.outputs,
-                    );
+                let (replica, outputs) = (&mut context.replica, &mut context.outputs);
+                replica.show_run(context.time, bundle, run_index, order.is_lt(), outputs);
+                if is_live && order.is_ge() {
+                    replica.observe_live_run(context.time.now, run, outputs);
+                } else if matches!(source, Source::Neighbour | Source::Backhaul) && order.is_ge() {
+                    replica.report_age_offset(run, 0, outputs);
                 }
             }
-            if age_ms < LIVE_MS {
+            if age_ms < lifetime_ms {
                 context.observe_live_unit(key.unit);
             }
-            if !is_abandoned && self.update_head(context, run, &head_item, source) {
+            if update_head(context, run, order, &head_item, source) {
+                // Another net's unit can be near, and is neither heard nor in need of a forwarder.
+                if order.is_gt()
+                    && !self.has_no_radio
+                    && !context.replica.directory.is_imported(key.unit)
+                {
+                    context.planner.observe_run(run);
+                }
                 head_units.push(key.unit);
                 self.catch_up.observe_head(context, bundle, run_index);
             }
@@ -102,7 +122,12 @@ impl Acceptance {
             compare_with_history(context, bundle, &item.bytes[1..]);
         }
         if has_new_run && source != Source::Disk {
-            (context.replica.history).add_coverage(context.time.slot, context.load.cadence, bundle);
+            (context.replica.history).add_coverage(
+                bundle,
+                context.load.cadence,
+                is_live,
+                &context.replica.directory,
+            );
             (context.replica.history).append_item(
                 context.time.slot,
                 slot,
@@ -114,59 +139,50 @@ impl Acceptance {
         for (key, runs) in forks {
             prove_fork(context, key, &runs);
         }
-        if age_ms >= SILENCE_MS {
+        if age_ms >= SILENCE_MS.max(lifetime_ms) {
             (self.new_silent_heads)
                 .extend(item.sender.zip(head_units.first().copied().or(report_unit)));
         }
-        if !head_units.is_empty() && age_ms < LIVE_MS {
-            context.load.count_arrivals(age_ms, head_units.len());
+        if let Some(new_bundles) = self.new_bundles.as_mut().filter(|_| has_new_run) {
+            new_bundles.push((bundle.clone(), item.clone(), source));
+        }
+        if !head_units.is_empty() && age_ms < lifetime_ms && source != Source::Backhaul {
+            if !is_import {
+                context.load.count_arrivals(age_ms, head_units.len());
+            }
             if !is_outdated {
                 publish_bundle(context, item, slot, head_units, source == Source::Collector);
             }
         }
     }
+}
 
-    /// Returns whether the bundle is now the unit's head. Of two with the same run the larger is,
-    /// so that nobody forwards both.
-    fn update_head(
-        &mut self,
-        context: &mut Context,
-        run: &Run,
-        item: &Arc<HeadItem>,
-        source: Source,
-    ) -> bool {
-        let (key, update) = (run.certificate.key, run.head());
-        let previous = context.replica.ledger.get_head(key.unit);
-        let get_order =
-            |key: KeyId, slot: Slot, item: &HeadItem| (key.epoch, slot, item.member_count);
-        if previous.is_some_and(|head| {
-            get_order(head.key, head.slot, &head.item) >= get_order(key, update.slot(), item)
-                || !(context.replica).may_replace_head(key, update)
-        }) {
-            return false;
-        }
-        if previous.is_none_or(|head| head.slot < update.slot()) {
-            context.planner.observe_run(run);
-        }
-        let first_slot = previous
-            .filter(|head| {
-                head.key == key && head.first_slot >= context.replica.clock.get_time_start_slot()
-            })
-            .map_or(Slot::MAX, |head| head.first_slot);
-        context.replica.ledger.set_head(Head {
-            key,
-            slot: update.slot(),
-            first_slot: first_slot.min(update.slot()),
-            received_slot: match source {
-                Source::Neighbour => context.time.slot,
-                Source::Collector | Source::Disk => 0,
-            },
-            run_length: run.updates.len() as u8,
-            hash: *update.hash(),
-            item: item.clone(),
-        });
-        true
+/// Returns whether the bundle is now the unit's head. `order` compares the run with that. Of two with
+/// the same run the one without an age offset is, or else the larger, so that nobody forwards both.
+fn update_head(
+    context: &mut Context,
+    run: &Run,
+    order: Ordering,
+    item: &Arc<HeadItem>,
+    source: Source,
+) -> bool {
+    let (key, update) = (run.certificate.key, run.head());
+    let previous = context.replica.ledger.get_head(key.unit);
+    if previous.is_some_and(|head| {
+        let copy_order =
+            (update.slot(), item.member_count).cmp(&(head.slot, head.item.member_count));
+        order.then(copy_order).is_le() || !(context.replica).may_replace_head(key, update)
+    }) {
+        return false;
     }
+    context.replica.ledger.set_head(Head {
+        received_slot: match source {
+            Source::Neighbour | Source::Backhaul => context.time.slot,
+            Source::Collector | Source::Disk => 0,
+        },
+        ..Head::new(run, item.clone())
+    });
+    true
 }
 
 /// Holds the runs under retired keys that are later than their units' heads. Returns one of those units.
@@ -194,9 +210,7 @@ pub fn add_reports(
 }
 
 pub fn is_useful_report(context: &Context, run: &Run) -> bool {
-    context.replica.is_later_report(run)
-        && run.head().slot() <= context.time.slot + 1
-        && !is_before_shifted_head(context, run)
+    context.replica.is_later_report(run) && run.head().slot() <= context.time.slot + 1
 }
 
 /// The ledger reaches back neither far nor past the boot. The history does, but a search of it decodes
@@ -222,7 +236,7 @@ fn is_from_before_heal(context: &Context, bundle: &VerifiedBundle) -> bool {
     })
 }
 
-fn publish_bundle(
+pub fn publish_bundle(
     context: &mut Context,
     item: &Received,
     slot: Slot,
@@ -233,9 +247,19 @@ fn publish_bundle(
     let distances = units
         .iter()
         .filter_map(|unit| context.planner.get_distance_m(own_unit, *unit));
+    let (slot, expiry_ms) = match units
+        .iter()
+        .all(|unit| context.replica.directory.is_imported(*unit))
+    {
+        true => schedule_import(context, slot),
+        false => (
+            slot,
+            context.now_ms + context.get_live_ms(slot) - context.get_slot_age_ms(slot),
+        ),
+    };
     let live = LiveItem {
         slot,
-        expiry_ms: context.now_ms + LIVE_MS - context.get_slot_age_ms(slot),
+        expiry_ms,
         distance_m: distances.reduce(f32::min).unwrap_or(0.0),
         units,
         is_pushed: false,
@@ -244,8 +268,15 @@ fn publish_bundle(
     if let Some(stored) = context.store.get_mut(item.id) {
         stored.live = Some(live);
     }
-    if is_own || context.planner.is_on_duty(slot) {
+    // A global bundle can outlive the plan of its round.
+    let duty_slot = if context.get_slot_age_ms(slot) < LIVE_MS {
+        slot
+    } else {
+        context.time.slot
+    };
+    if is_own || limit_scope(context, item.id) && context.planner.is_on_duty(duty_slot) {
         context.push_item(item.id, is_own);
+        prune_item(context, item.id);
     }
 }
 
@@ -323,7 +354,7 @@ mod tests {
             Self {
                 authority,
                 context,
-                acceptance: Acceptance::new(&[]),
+                acceptance: Acceptance::default(),
                 lost_identity,
             }
         }

@@ -1,4 +1,4 @@
-//! Decides whether a poll or a broadcast is from its claimed sender, in order of cost.
+//! Decides whether a broadcast is from its claimed sender, in order of cost.
 //!
 //! A signature is checked only for the sender's next token, for a valid receiver tag, or from a
 //! small shared budget. An insider can copy a token or a tag only after the real frame has aired,
@@ -9,7 +9,6 @@ use std::collections::VecDeque;
 use firemesh_clock::TimeSource;
 use firemesh_dissemination::context::Context;
 use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags};
-use firemesh_dissemination::wire::poll::Poll;
 use firemesh_link::budget::Budget;
 use firemesh_link::drops::DropReason;
 use firemesh_link::frame::{HEADER_BYTES, SIGNATURE_BYTES, Stamp, expand_time};
@@ -21,8 +20,8 @@ use crate::parameters::*;
 use crate::tasks::time_evidence::{TimeEvidence, verify_with_earlier_key};
 
 const MAX_TAGGED_TOKEN_COUNT: usize = 128;
-/// A poll that no token confirms costs this part of a signature check.
-const POLL_COST: f64 = 0.1;
+/// A radio's latency can make a frame arrive this long after a later one.
+const MAX_REORDER_MS: Ms = 100;
 /// One guessed tag in 256 is valid. The wrong ones pay for its check, so that guesses at any rate
 /// leave the budget to the real sender.
 const WRONG_TAG_CREDIT: f64 = 1.0 / 220.0;
@@ -38,6 +37,10 @@ pub struct Admission {
 
 struct Sender {
     anchor: Option<TokenAnchor>,
+    /// Bit `n` is set if the token `n + 1` before the anchor has admitted no frame.
+    skipped_mask: u8,
+    /// When the anchor last moved.
+    advanced_ms: Ms,
     /// Of its last authentic broadcast.
     time_ms: UnixMs,
     /// For frames with a token, and for all that prove authentic.
@@ -65,37 +68,6 @@ impl Default for Admission {
 }
 
 impl Admission {
-    /// Returns the poll, its time, and whether a token confirms its sender.
-    pub fn admit_poll(
-        &mut self,
-        context: &mut Context,
-        unit: UnitId,
-        body: &[u8],
-    ) -> Result<(Poll, UnixMs, bool), DropReason> {
-        let (stamp, body) = Stamp::decode(body).ok_or(DropReason::Malformed)?;
-        let time_ms = expand_time(stamp.time, context.time.unix_ms);
-        check_time(context, unit, time_ms)?;
-        let has_token = self.get_sender(unit).advance_anchor(stamp)?;
-        if has_token && let Some(peer) = context.peers.get_mut(unit) {
-            peer.count_frame(stamp.sequence);
-        }
-        if !has_token
-            && (context.link.radio.is_flooded(context.now_ms)
-                || context
-                    .peers
-                    .get(unit)
-                    .is_some_and(|peer| context.now_ms - peer.heard_ms < ROUND_MS / 2)
-                || !self.spend_shared_budget(context, POLL_COST))
-        {
-            return Err(DropReason::BadToken);
-        }
-        Ok((
-            Poll::decode(body, context.time.slot).ok_or(DropReason::Malformed)?,
-            time_ms,
-            has_token,
-        ))
-    }
-
     pub fn admit_broadcast<'a>(
         &mut self,
         context: &mut Context,
@@ -134,24 +106,27 @@ impl Admission {
         {
             return Err(DropReason::BadSignature);
         }
-        if broadcast.time_source > TimeSource::WallClock {
-            observe_peer_time(context, unit, broadcast.time_ms, broadcast.time_source);
-        }
-        check_time(context, unit, broadcast.time_ms).inspect_err(|_| {
-            self.time_evidence
-                .observe_bundles(context, unit, &broadcast)
-        })?;
+        observe_peer_time(context, unit, broadcast.time_ms, broadcast.time_source);
+        check_time(context, unit, broadcast.time_ms)?;
         if broadcast.time_source == TimeSource::Gnss {
             context.link.hop_schedule.confirm_time(broadcast.time_ms);
         }
         let sender = self.get_sender(unit);
-        sender.time_ms = broadcast.time_ms;
-        sender.anchor = Some(TokenAnchor {
-            relay: unit,
-            session: 0,
-            index: stamp.sequence,
-            token: stamp.token,
-        });
+        if credential != Credential::Token {
+            sender.skipped_mask = 0;
+            sender.anchor = Some(TokenAnchor {
+                relay: unit,
+                session: 0,
+                index: stamp.sequence,
+                token: stamp.token,
+            });
+        }
+        if sender
+            .anchor
+            .is_some_and(|anchor| anchor.index == stamp.sequence)
+        {
+            sender.time_ms = broadcast.time_ms;
+        }
         // The check of an authentic frame is its sender's cost, and not a sign of a flood.
         if credential != Credential::Token
             && (sender.get_check_budget(context, unit)).try_spend(context.time.now, 1.0)
@@ -175,33 +150,32 @@ impl Admission {
         let (stamp, body) = Stamp::decode(body).ok_or(DropReason::Malformed)?;
         check_time(context, unit, expand_time(stamp.time, context.time.unix_ms))?;
         let sender = self.get_sender(unit);
-        if !sender.advance_anchor(stamp)? {
+        if !sender.take_token(context.now_ms, stamp)? {
             return Err(DropReason::BadToken);
         }
-        if context
-            .peers
-            .get(unit)
-            .is_none_or(|peer| context.now_ms - peer.polluted_ms < FLOOD_MEMORY_MS)
-            || !sender
-                .get_check_budget(context, unit)
-                .try_spend(context.time.now, 1.0)
-        {
+        let Some(polluted_ms) = (context.peers.get(unit).map(|peer| peer.polluted_ms))
+            .filter(|_| (sender.get_check_budget(context, unit)).try_spend(context.time.now, 1.0))
+        else {
+            return Err(DropReason::OverBudget);
+        };
+        let broadcast =
+            Broadcast::decode_unsigned(stamp, body, context.time.unix_ms, context.time.slot)
+                .filter(|broadcast| {
+                    broadcast
+                        .parity
+                        .as_ref()
+                        .is_none_or(|parity| parity.is_live)
+                })
+                .ok_or(DropReason::Malformed)?;
+        if broadcast.has_data() && context.now_ms - polluted_ms < FLOOD_MEMORY_MS {
             return Err(DropReason::OverBudget);
         }
-        Broadcast::decode_unsigned(stamp, body, context.time.unix_ms, context.time.slot)
-            .filter(|broadcast| {
-                broadcast
-                    .parity
-                    .as_ref()
-                    .is_none_or(|parity| parity.is_live)
-            })
-            .map(|broadcast| (stamp, broadcast))
-            .ok_or(DropReason::Malformed)
+        Ok((stamp, broadcast))
     }
 
     /// Pays for one signature check of a frame that nothing cheaper confirms.
-    fn spend_shared_budget(&mut self, context: &mut Context, cost: f64) -> bool {
-        let is_allowed = self.shared_budget.try_spend(context.time.now, cost);
+    fn spend_shared_budget(&mut self, context: &mut Context) -> bool {
+        let is_allowed = self.shared_budget.try_spend(context.time.now, 1.0);
         if !is_allowed {
             context.link.radio.flooded_ms = context.now_ms;
         }
@@ -216,7 +190,7 @@ impl Admission {
         tags: ReceiverTags,
     ) -> Result<Credential, DropReason> {
         let now = context.time.now;
-        let (credential, is_paid) = if self.get_sender(unit).advance_anchor(stamp)? {
+        let (credential, is_paid) = if self.get_sender(unit).take_token(context.now_ms, stamp)? {
             let budget = self.get_sender(unit).get_check_budget(context, unit);
             (Credential::Token, budget.try_spend(now, 1.0))
         } else if self.check_tag(context, unit, stamp, tags) {
@@ -229,7 +203,7 @@ impl Admission {
             }
             (Credential::Tag, is_paid)
         } else {
-            (Credential::None, self.spend_shared_budget(context, 1.0))
+            (Credential::None, self.spend_shared_budget(context))
         };
         is_paid.then_some(credential).ok_or(DropReason::OverBudget)
     }
@@ -259,6 +233,8 @@ impl Admission {
         self.senders[unit.to_index()].get_or_insert_with(|| {
             Box::new(Sender {
                 anchor: None,
+                skipped_mask: 0,
+                advanced_ms: NEVER,
                 time_ms: 0,
                 check_budget: create_check_budget(),
                 tag_budget: create_check_budget(),
@@ -278,16 +254,29 @@ impl Sender {
         &mut self.check_budget
     }
 
-    /// Returns whether the stamp has one of the next tokens.
-    fn advance_anchor(&mut self, stamp: Stamp) -> Result<bool, DropReason> {
+    /// Returns whether the stamp has one of the next tokens, or one that was just skipped.
+    fn take_token(&mut self, now_ms: Ms, stamp: Stamp) -> Result<bool, DropReason> {
         let Some(anchor) = &mut self.anchor else {
             return Ok(false);
         };
-        match stamp.sequence.wrapping_sub(anchor.index) {
-            0 if stamp.token == anchor.token => Err(DropReason::Duplicate),
-            step_count => {
-                Ok(step_count <= MAX_TOKEN_STEP_COUNT && anchor.advance(step_count, &stamp.token))
-            }
+        let step_count = stamp.sequence.wrapping_sub(anchor.index);
+        let age = step_count.wrapping_neg();
+        let bit = 1u8.unbounded_shl(age.wrapping_sub(1).into());
+        if step_count == 0 && stamp.token == anchor.token {
+            Err(DropReason::Duplicate)
+        } else if step_count <= MAX_TOKEN_STEP_COUNT && anchor.advance(step_count, &stamp.token) {
+            let skipped_mask = !u8::MAX.unbounded_shl(u32::from(step_count) - 1);
+            self.skipped_mask = self.skipped_mask.unbounded_shl(step_count.into()) | skipped_mask;
+            self.advanced_ms = now_ms;
+            Ok(true)
+        } else if self.skipped_mask & bit != 0
+            && now_ms - self.advanced_ms <= MAX_REORDER_MS
+            && anchor.follows(age, &stamp.token)
+        {
+            self.skipped_mask &= !bit;
+            Ok(true)
+        } else {
+            Ok(false)
         }
     }
 }
@@ -410,7 +399,11 @@ mod tests {
                 sequence,
                 token,
             };
-            Broadcast::default().encode_unsigned(unit, stamp)
+            let broadcast = Broadcast {
+                items: vec![&[0]],
+                ..Broadcast::default()
+            };
+            broadcast.encode_unsigned(unit, stamp)
         };
         let admit_unsigned = |link: &mut Link, frame: &[u8]| {
             (link
@@ -423,7 +416,7 @@ mod tests {
 
         let frame = link.encode_frame(NOW_MS);
         link.admit_frame(&frame).unwrap();
-        (link.context.peers).observe_broadcast(0, unit, 1, &Broadcast::default(), 0, 0);
+        (link.context.peers).observe_broadcast(0, unit, 1, &Broadcast::default(), 0);
         let frame = encode_unsigned(&mut link);
         assert_eq!(admit_unsigned(&mut link, &frame), Ok(()));
         assert_eq!(
@@ -438,6 +431,15 @@ mod tests {
             Err(DropReason::OverBudget)
         );
         assert!(link.context.is_credible(unit));
+    }
+
+    #[test]
+    fn a_frame_that_a_later_one_has_overtaken_is_admitted_once() {
+        let mut link = Link::new();
+        let [first, second, third] = [30, 20, 10].map(|age_ms| link.encode_frame(NOW_MS - age_ms));
+        let results =
+            [&first, &third, &second, &second].map(|frame| link.admit_frame(frame).is_ok());
+        assert_eq!(results, [true, true, true, false]);
     }
 
     #[test]

@@ -10,35 +10,21 @@ use firemesh_dissemination::wire::parity::{SYMBOL_BYTES, count_symbols};
 use firemesh_dissemination::wire::request::{Envelope, Request};
 use firemesh_link::budget::Budget;
 use firemesh_link::drops::DropReason;
-use firemesh_log::Record;
 use firemesh_replica::item::ItemId;
-use firemesh_sync::records::{HeldRecord, RecordKind};
-use firemesh_types::{KeyId, UnitId, UnixMs};
-use rand::seq::SliceRandom;
+use firemesh_types::{UnitId, UnixMs};
 
 use crate::parameters::*;
 use crate::tasks::admission::check_time;
-use crate::tasks::record_push::RecordPush;
-use crate::tasks::records::{
-    URGENT_RANK, compute_last_item_id, count_sync_bytes, get_rank, push_record, queue_head_item,
-    queue_perimeter, queue_record,
-};
-use crate::tasks::synchronizer::Synchronizer;
+use crate::tasks::live_volunteer::LiveVolunteer;
 
 /// An honest node asks one holder no more often.
 const MIN_REQUEST_INTERVAL_MS: Ms = 20;
-/// The roster's certificates that a holder may send at once, in seconds of its rate. A rogue draws
-/// the bursts of all holders together.
-const CERTIFICATE_BURST_S: f64 = 2.0;
-/// What full pressure adds to the cost of such a certificate.
-const PRESSURE_CERTIFICATE_COST: f64 = 15.0;
 
 #[derive(Default)]
 pub struct Answers {
     /// Only authenticated units get an entry, so the roster bounds it.
     requesters: BTreeMap<UnitId, Requester>,
     allowances: Allowances,
-    certificate_budget: Budget,
 }
 
 struct Requester {
@@ -47,8 +33,6 @@ struct Requester {
     ration_budget: Budget,
     /// In seconds of the whole stream.
     item_budget: Budget,
-    /// In copies of all records and silent heads.
-    record_budget: Budget,
 }
 
 /// This node's rank among the holders that one requester could ask.
@@ -70,9 +54,8 @@ impl Answers {
     pub fn handle_request(
         &mut self,
         context: &mut Context,
-        synchronizer: &mut Synchronizer,
+        live_volunteer: &mut LiveVolunteer,
         puller: &mut Puller,
-        record_push: &RecordPush,
         unit: UnitId,
         frame: &[u8],
     ) -> Result<(), DropReason> {
@@ -88,9 +71,6 @@ impl Answers {
                 .count_request(context, unit, &envelope, request.as_ref())
                 && let Some(request) = request
             {
-                if request.records.is_some() {
-                    synchronizer.observe_request(context.now_ms);
-                }
                 puller.observe_request(context, &request.items);
                 // The target may be a censor. Nothing authenticates the request here, so it only leads to an offer.
                 if request.is_repeated
@@ -101,7 +81,7 @@ impl Answers {
                             .is_some_and(|item| item.live.is_some())
                     })
                 {
-                    synchronizer.offer_live_items(context);
+                    live_volunteer.offer_items(context);
                 }
             }
             return Err(DropReason::NotAddressed);
@@ -117,9 +97,6 @@ impl Answers {
         let request = envelope
             .read_request(context.time.slot)
             .ok_or(DropReason::Malformed)?;
-        if request.records.is_some() && context.is_credible(unit) {
-            (context.replica).observe_neighbour_epoch(request.hop_key_epoch);
-        }
         let is_occasional = self
             .allowances
             .count_request(context, unit, &envelope, Some(&request))
@@ -128,7 +105,6 @@ impl Answers {
             time_ms: 0,
             ration_budget: Budget::new(RATIONED_ANSWER_RATE_HZ, f64::EPSILON),
             item_budget: Budget::new(0.0, ANSWER_BURST_S),
-            record_budget: Budget::new(SYNC_ANSWER_RATE_HZ, SYNC_ANSWER_BURST_COUNT),
         });
         if (envelope.time_ms - requester.time_ms) < MIN_REQUEST_INTERVAL_MS
             && requester.time_ms <= context.time.unix_ms + FRAME_AGE_MS
@@ -147,9 +123,6 @@ impl Answers {
         if context.now_ms - context.advertised_ms > LIVE_MS / 2 {
             return Err(DropReason::OverBudget);
         }
-        if let Some(filter) = &request.certificates {
-            (synchronizer.conflict_search).answer_request(context, unit, filter);
-        }
         let ranking = rank_holder(context, unit, is_occasional);
         // Its name may be forged in the other requests, so each of its nearest holders still sends one item.
         if ranking.is_rationed
@@ -159,25 +132,13 @@ impl Answers {
         {
             return Ok(());
         }
-        let mut byte_count = requester.answer_sync(
-            context,
-            record_push,
-            &mut self.certificate_budget,
-            &request,
-            &ranking,
-        );
-        if !ranking.is_rationed || byte_count == 0 {
-            let live_count = requester.answer_live(context, &request, &ranking);
-            // No plan can have a node without a position, and a chain of pulls misses the deadline.
-            if live_count > 0
-                && context.replica.own_log.get_fix().is_none()
-                && !context.is_congested()
-            {
-                context.planner.forced_round = context.get_round() + FORCED_ROUND_COUNT;
-            } else if live_count > 0 && is_spare_member(context) {
-                context.planner.spare_round = context.get_round() + FORCED_ROUND_COUNT;
-            }
-            byte_count += live_count;
+        let byte_count = requester.answer_live(context, &request, &ranking);
+        // No plan can have a node without a position, and a chain of pulls misses the deadline.
+        if byte_count > 0 && context.replica.own_log.get_fix().is_none() && !context.is_congested()
+        {
+            context.planner.forced_round = context.get_round() + FORCED_ROUND_COUNT;
+        } else if byte_count > 0 && is_spare_member(context) {
+            context.planner.spare_round = context.get_round() + FORCED_ROUND_COUNT;
         }
         if ranking.is_rationed && byte_count > 0 {
             requester.ration_budget.charge(1.0);
@@ -213,40 +174,6 @@ impl Requester {
         let byte_count = answer_items(context, request, ranking, max_byte_count);
         tracing::debug!(unit = %ranking.requester, cost = ranking.cost, member = context.is_member(), fallback = ranking.is_fallback, byte_count, "request answered");
         self.item_budget.charge(byte_cost * byte_count as f64);
-        byte_count
-    }
-
-    /// Answers the request's records, silent heads and certificates. Returns the bytes that it adds.
-    fn answer_sync(
-        &mut self,
-        context: &mut Context,
-        record_push: &RecordPush,
-        certificate_budget: &mut Budget,
-        request: &Request,
-        ranking: &Ranking,
-    ) -> usize {
-        // The members must be able to fetch a record from its only holder, in a flood too.
-        let is_restricted = ranking.is_marked
-            || context.link.radio.is_overrun(context.now_ms)
-                && !context
-                    .planner
-                    .is_planned(ranking.requester, context.get_round());
-        if request.records.is_none() && request.heads.is_empty()
-            || is_restricted && !context.is_member() && !ranking.is_fallback
-            || !self.record_budget.has_balance(context.time.now)
-        {
-            return 0;
-        }
-        let mut byte_count = answer_records(context, record_push, request, ranking);
-        if !ranking.is_rationed || byte_count == 0 {
-            byte_count += answer_heads(context, request, ranking);
-        }
-        let copy_count = byte_count as f64 / count_sync_bytes(context) as f64;
-        if ranking.cost < MAX_ANSWER_COST && (!ranking.is_rationed || byte_count == 0) {
-            byte_count += answer_roster_certificates(context, certificate_budget, request, ranking);
-        }
-        let is_far = ranking.get_burst_cost(context) >= MAX_ANSWER_COST;
-        (self.record_budget).charge(copy_count * if is_far { FAR_SYNC_ANSWER_COST } else { 1.0 });
         byte_count
     }
 }
@@ -349,10 +276,6 @@ impl Ranking {
     fn get_burst_cost(&self, context: &Context) -> f64 {
         self.cost
             .powf(MIN_ANSWER_EXPONENT.max(get_pressure(context)))
-    }
-
-    fn get_max_item_count(&self) -> usize {
-        if self.is_rationed { 1 } else { usize::MAX }
     }
 
     /// Returns whether enough others have just sent the item to the requester. That bounds its
@@ -460,116 +383,6 @@ fn answer_items(
         context.advertise_for(VOLUNTEER_MS);
     }
     byte_count
-}
-
-/// Returns the bytes that it adds. Anyone can ask for the whole roster, so all holders together
-/// stay within a share of the channel.
-fn answer_roster_certificates(
-    context: &mut Context,
-    budget: &mut Budget,
-    request: &Request,
-    ranking: &Ranking,
-) -> usize {
-    let rate = context.load.get_member_rate(CERTIFICATE_ANSWER_SHARE) / CLASS_COUNT as f64;
-    budget.set_rate(rate, rate * CERTIFICATE_BURST_S);
-    let cost_factor = 1.0 + PRESSURE_CERTIFICATE_COST * get_pressure(context);
-    let units = (0..context.replica.directory.get_unit_count() as u16).map(UnitId);
-    let mut units = Vec::from_iter(units.filter(|unit| request.lacks_certificate(*unit)));
-    // The requester can show a unit only with its certificate, and a silent one cannot introduce itself.
-    units.sort_by_key(|unit| {
-        (context.replica.ledger.get_head(*unit)).map_or(u64::MAX, |head| head.slot)
-    });
-    let mut byte_count = 0;
-    for unit in units {
-        if !budget.has_balance(context.time.now) || ranking.is_rationed && byte_count > 0 {
-            break;
-        }
-        let key = KeyId { unit, epoch: 0 };
-        let Some(certificate) = context.replica.directory.get_certificate(key) else {
-            continue;
-        };
-        let bytes = Record::Certificate(certificate.clone()).encode();
-        let record = HeldRecord::new(RecordKind::Certificate, &bytes);
-        if context.replica.records.get(record.id).is_none() {
-            let length = queue_record(context, &record);
-            if length == 0 {
-                break;
-            }
-            budget.charge(cost_factor * context.load.get_cost(length));
-            byte_count += length;
-        }
-    }
-    byte_count
-}
-
-fn answer_records(
-    context: &mut Context,
-    record_push: &RecordPush,
-    request: &Request,
-    ranking: &Ranking,
-) -> usize {
-    let Some(filter) = &request.records else {
-        return 0;
-    };
-    let mut missing = Vec::from_iter(
-        context
-            .replica
-            .records
-            .iter()
-            .filter(|record| {
-                (record.enrolled_unit).map_or_else(
-                    || filter.is_missing(record.id),
-                    |unit| request.lacks_certificate(unit),
-                ) && !record_push.is_backlogged(context.now_ms, record.id)
-                    && !context.replica.is_record_withheld(record.id)
-            })
-            .filter(|record| {
-                !ranking.is_redundant(context, compute_last_item_id(context, record), false)
-            })
-            .map(|record| context.replica.to_outgoing_record(record)),
-    );
-    // Holders that are asked at once start with different records. A proof needs its members' certificates.
-    missing.shuffle(&mut context.rng);
-    missing.truncate(ranking.get_max_item_count());
-    missing.sort_by_key(|record| (get_rank(record), record.kind));
-    // A member, or a node across a gap that has just closed, asks for all that are behind it.
-    let (planner, requester) = (&context.planner, ranking.requester);
-    let is_forwarder = planner.is_member(requester, context.get_round())
-        || !planner.topology.candidates.contains(requester.to_index());
-    let is_small = context.is_member() && missing.len() <= MIN_BACKLOG_COUNT;
-    let send_record = |record: &HeldRecord| match get_rank(record) == URGENT_RANK
-        && !ranking.is_rationed
-        && (is_forwarder
-            || is_small
-            || record.replaces_key
-            || record.kind == RecordKind::Proof && !context.is_drone())
-    {
-        true => push_record(context, record),
-        false if record.kind == RecordKind::Perimeter => {
-            queue_perimeter(context, record, &request.items)
-        }
-        false => queue_record(context, record),
-    };
-    missing.iter().map(send_record).sum()
-}
-
-fn answer_heads(context: &mut Context, request: &Request, ranking: &Ranking) -> usize {
-    if (context.convergence).has_outdated_heads(context.now_ms, ranking.requester) {
-        return 0;
-    }
-    let cutoff = context.timing.get_silence_cutoff(context.time.slot);
-    let queue_newer = |&(unit, slot): &(UnitId, u64)| {
-        let head = (context.replica.find_later_head(unit, slot, cutoff))
-            .filter(|head| !ranking.is_redundant(context, head.item.id, false));
-        (head.map(|head| head.item.clone())).map_or(0, |item| queue_head_item(context, &item))
-    };
-    request
-        .heads
-        .iter()
-        .map(queue_newer)
-        .filter(|length| *length > 0)
-        .take(ranking.get_max_item_count())
-        .sum()
 }
 
 #[cfg(test)]

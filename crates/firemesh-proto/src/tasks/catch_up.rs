@@ -1,26 +1,14 @@
 //! Keeps silent units' heads across a restart, and holds back heads from before the boot until no
 //! neighbour has newer ones. A node without a neighbour shows them flagged as from before the restart.
 
-pub mod shifted_bundle;
-pub mod shifted_heads;
-mod stored_heads;
-
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use firemesh_clock::{StoredShift, TimeRecord};
-use firemesh_dissemination::context::{Context, Received, to_own_item};
+use firemesh_dissemination::context::Context;
 use firemesh_dissemination::tasks::surveyor::Surveyor;
-use firemesh_dissemination::wire::item::compute_item_id;
-use firemesh_log::{VerifiedBundle, archive, decode_bundle_slot};
-use firemesh_replica::item::ItemId;
-use firemesh_replica::ledger::Head;
-use firemesh_replica::{Output, StateFile};
-use firemesh_types::{Slot, TimeBase, UnitId};
+use firemesh_log::VerifiedBundle;
+use firemesh_types::{Slot, UnitId};
 
-use self::shifted_bundle::{shift_bundle_item, split_bundle_item};
-use self::shifted_heads::is_before_shifted_head;
 use crate::parameters::*;
 
 /// Fewer silent units than this have more likely been switched off.
@@ -31,22 +19,6 @@ const MAX_PROMPT_HOP_COUNT: Ms = MAX_CATCH_UP_MS / OBJECTION_MS;
 const MAX_SLOW_PROMPT_HOP_COUNT: Ms = 2;
 
 pub struct CatchUp {
-    /// The file of the last boot, until GNSS or a neighbour has given the time.
-    heads_file: Vec<u8>,
-    /// The two parts of the file, as last stored.
-    time_record: Option<TimeRecord>,
-    stored_heads: Vec<u8>,
-    has_read_history: bool,
-    has_marked_history: bool,
-    /// The heads of the last confirmed step as they were before it, until it is undone.
-    withheld_heads: BTreeSet<Arc<[u8]>>,
-    /// The items of the heads that a jump back has removed, each with the time that it was held under
-    /// and the latest `first_slot` of its heads. They stay on disk while the jump may be undone.
-    suspended_heads: BTreeMap<ItemId, (Arc<[u8]>, TimeBase, Slot)>,
-    /// Items with a shift, until their shifted slots are silent. Until then they would compete with live runs.
-    shifted_heads: BTreeMap<ItemId, Arc<[u8]>>,
-    /// For each unit with a shift in the file of the last boot: the slot in which it signed that run.
-    shifted_slots: BTreeMap<UnitId, Slot>,
     /// Each unit's bundle, the index of its run, and when it arrived.
     held_back: BTreeMap<UnitId, (VerifiedBundle, usize, Ms)>,
     /// For each sender: how the silent heads of its last digest compared, and when that came.
@@ -72,23 +44,12 @@ pub struct CatchUp {
     /// When the current contact began, and when a digest or another unit's new head last renewed it.
     contact_start_ms: Ms,
     contact_ms: Ms,
-    stored_ids: Vec<ItemId>,
     stored_ms: Ms,
 }
 
-impl CatchUp {
-    pub fn new(heads_file: &[u8]) -> Self {
-        let (time_record, heads_file) = TimeRecord::split_file(heads_file);
+impl Default for CatchUp {
+    fn default() -> Self {
         Self {
-            heads_file: heads_file.to_vec(),
-            time_record,
-            stored_heads: heads_file.to_vec(),
-            has_read_history: false,
-            has_marked_history: false,
-            withheld_heads: BTreeSet::new(),
-            suspended_heads: BTreeMap::new(),
-            shifted_heads: BTreeMap::new(),
-            shifted_slots: BTreeMap::new(),
             held_back: BTreeMap::new(),
             objection_ms: NEVER,
             past_capacity_ms: NEVER,
@@ -102,104 +63,14 @@ impl CatchUp {
             informed_ms: NEVER,
             contact_start_ms: NEVER,
             contact_ms: NEVER,
-            stored_ids: Vec::new(),
             stored_ms: NEVER,
         }
     }
+}
 
-    /// Call it when time has stepped back, before the heads from `first_slot` on are removed.
-    /// It removes the earlier heads that arrived since, and stored ones of an unknown time. They may be of the abandoned time too, and
-    /// otherwise a neighbour sends them again without a shift.
-    pub fn suspend_heads(
-        &mut self,
-        context: &mut Context,
-        first_slot: Slot,
-        time_start_slot: Slot,
-        abandoned: TimeBase,
-    ) {
-        let unverified_slot = context.replica.clock.get_unverified_slot(context.time.now);
-        (context.replica.history).suspend_segments(first_slot.min(unverified_slot));
-        self.withheld_heads.clear();
-        let heads = context.replica.ledger.iter_heads().filter(|head| {
-            head.slot.max(head.received_slot) >= first_slot || head.slot >= unverified_slot
-        });
-        let earlier = heads.clone().filter(|head| head.slot < first_slot);
-        let units = Vec::from_iter(earlier.map(|head| head.key.unit));
-        let boot_ms = abandoned.to_unix_ms(context.time.now) - context.get_uptime_ms();
-        let to_slot = |time_ms: Ms| context.replica.get_incident().to_slot(time_ms);
-        let is_resumed = time_start_slot < to_slot(boot_ms - CATCH_UP_MS);
-        let shift = context
-            .replica
-            .clock
-            .compute_shift(context.time.now, abandoned);
-        let margin = context.timing.count_slots(LIVE_MS);
-        // No head of the true time arrives before its slot. A stored one arrived before the boot.
-        let may_be_true = |head: &Head| {
-            let arrival_slot = head.received_slot.max(to_slot(boot_ms));
-            head.slot < first_slot && head.slot + shift <= arrival_slot + margin
-        };
-        // The shift of such a head must not let an older run replace it.
-        let get_first_slot = |head: &Head| {
-            if may_be_true(head) {
-                0
-            } else if is_resumed && head.first_slot < to_slot(boot_ms + CATCH_UP_MS) {
-                // An earlier boot has received the unit's earlier runs.
-                time_start_slot.min(head.first_slot)
-            } else {
-                head.first_slot
-            }
-        };
-        let items = heads.map(|head| (head.item.id, head.item.bytes.clone(), get_first_slot(head)));
-        let shifted = std::mem::take(&mut self.shifted_heads).into_iter();
-        for (id, bytes, slot) in items.chain(shifted.map(|(id, bytes)| (id, bytes, 0))) {
-            let other_slot = self.suspended_heads.get(&id).map_or(0, |(.., slot)| *slot);
-            (self.suspended_heads).insert(id, (bytes, abandoned, slot.max(other_slot)));
-        }
-        (self.held_back).retain(|_, (bundle, ..)| bundle.slot() < first_slot);
-        for unit in units {
-            context.replica.ledger.remove_unit(unit);
-            self.held_back.remove(&unit);
-        }
-    }
-
-    /// Call it when the jump back is undone. Returns the heads as they were before it.
-    pub fn take_suspended_heads(&mut self) -> impl Iterator<Item = Received> + use<> {
-        let suspended = std::mem::take(&mut self.suspended_heads).into_values();
-        let withheld = std::mem::take(&mut self.withheld_heads);
-        (suspended.map(|(bytes, ..)| bytes).chain(withheld)).map(to_own_item)
-    }
-
-    /// Call it when the jump back is confirmed.
-    pub fn shift_suspended_heads(&mut self, context: &mut Context) {
-        for (bytes, abandoned, first_slot) in
-            std::mem::take(&mut self.suspended_heads).into_values()
-        {
-            let shift = context
-                .replica
-                .clock
-                .compute_shift(context.time.now, abandoned);
-            let item = shift_bundle_item(&bytes, shift, first_slot);
-            (self.shifted_heads).insert(compute_item_id(&item), item.into());
-            self.withheld_heads.insert(bytes);
-        }
-        if self.may_store(context) {
-            self.store_silent_heads(context);
-        }
-    }
-
-    /// Returns the bundles with a shift that have become silent, to verify.
-    pub fn take_shifted_heads(&mut self, context: &Context) -> Vec<Received> {
-        let cutoff = context.timing.get_silence_cutoff(context.time.slot);
-        let silent = self.shifted_heads.extract_if(.., |_, item| {
-            let (shift, encoded) = split_bundle_item(item);
-            decode_bundle_slot(encoded).is_none_or(|slot| slot.saturating_sub(shift) < cutoff)
-        });
-        let items = Vec::from_iter(silent.map(|(_, bytes)| to_own_item(bytes)));
-        // The file keeps them until they are verified.
-        if !items.is_empty() {
-            self.stored_ms = context.now_ms;
-        }
-        items
+impl CatchUp {
+    pub fn remove_held_back(&mut self, unit: UnitId) {
+        self.held_back.remove(&unit);
     }
 
     pub fn observe_head(&mut self, context: &Context, bundle: &VerifiedBundle, run_index: usize) {
@@ -240,16 +111,12 @@ impl CatchUp {
             (self.unstable_ms, self.disagreement_ms) = (now_ms, None);
             (self.changed_ms, self.transit_ms) = (now_ms, 0);
         }
-        // The file of the last boot stays until its heads are verified.
-        if uptime_ms >= CATCH_UP_MS
-            && self.may_store(context)
-            && context.now_ms - self.stored_ms >= HEADS_STORE_INTERVAL_MS
-        {
-            self.stored_ms = context.now_ms;
-            self.store_silent_heads(context);
-        } else if self.has_later_time(context) && self.update_time_record(context) {
-            self.store_file(context);
+        let is_periodic =
+            uptime_ms >= CATCH_UP_MS && now_ms - self.stored_ms >= HEADS_STORE_INTERVAL_MS;
+        if is_periodic {
+            self.stored_ms = now_ms;
         }
+        (context.replica).store_heads(context.time, is_periodic, &mut context.outputs);
     }
 
     /// Returns whether a head from before the boot is shown neither confirmed nor flagged.
@@ -281,7 +148,12 @@ impl CatchUp {
         let is_disputed = now_ms - self.past_capacity_ms < MAX_OBJECTION_MS
             && self.count_senders(Ordering::Equal) < self.comparisons.len();
         // If most senders object, the likelier cause is that this node's requests do not reach them.
-        if is_disputed || 2 * self.count_senders(Ordering::Greater) > self.comparisons.len() {
+        let is_unresolved = self.count_senders(Ordering::Equal) == 0
+            && now_ms - self.objection_ms < MAX_OBJECTION_MS;
+        if is_disputed
+            || is_unresolved
+            || 2 * self.count_senders(Ordering::Greater) > self.comparisons.len()
+        {
             self.informed_ms = NEVER;
         }
         // A liar objects for good and delivers nothing.
@@ -297,13 +169,6 @@ impl CatchUp {
         if is_confirmed(now_ms - uptime_ms) {
             context.replica.picture.finish_catching_up();
         }
-        self.held_back.retain(|unit, (bundle, run_index, _)| {
-            let is_abandoned = is_before_shifted_head(context, &bundle.runs()[*run_index]);
-            if is_abandoned {
-                context.replica.picture.remove_held_back(*unit);
-            }
-            !is_abandoned
-        });
         // A head is shown flagged if nobody could have objected, or if the objections do not end.
         let has_contact = self.has_contact(now_ms);
         for (bundle, run_index, arrival_ms) in self.held_back.values() {
@@ -344,9 +209,11 @@ impl CatchUp {
             context.timing.get_silence_cutoff(context.time.slot),
         );
         let agreeing_count = self.count_senders(Ordering::Equal);
-        let slots = context.replica.ledger.iter_heads().map(|head| head.slot);
-        let sum = slots.filter(|slot| *slot < cutoff).sum();
         let directory = &context.replica.directory;
+        let heads = context.replica.ledger.iter_heads();
+        let silent =
+            heads.filter(|head| head.slot < directory.to_unit_cutoff(head.key.unit, cutoff));
+        let sum = silent.map(|head| head.slot).sum();
         let is_late_neighbour = |unit| {
             now_ms - surveyor.get_overheard_ms(unit) < OBJECTION_MS
                 && context.replica.ledger.get_head_slot(unit, directory) < cutoff
@@ -384,84 +251,6 @@ impl CatchUp {
     fn count_senders(&self, ordering: Ordering) -> usize {
         let comparisons = self.comparisons.values();
         comparisons.filter(|(other, _)| *other == ordering).count()
-    }
-
-    /// The file of the last boot stays until all that needs its record has been read.
-    fn may_store(&self, context: &Context) -> bool {
-        self.heads_file.is_empty()
-            && !context.replica.clock.is_stored_shift_pending()
-            && (self.has_read_history || context.replica.clock.get_stored_shift().is_none())
-    }
-
-    /// Returns whether a time has begun that leaves the stored heads as they are. Its record cannot
-    /// wait, because its updates reach the picture file at once.
-    fn has_later_time(&self, context: &Context) -> bool {
-        let replica = &context.replica;
-        self.time_record.as_ref().is_none_or(|record| {
-            !replica.clock.is_stored_shift_pending()
-                && record.start_slot < replica.clock.get_time_start_slot()
-                && record.last_step.is_none_or(|step| {
-                    replica.clock.get_correction_slot() == Some(step.correction_slot)
-                })
-        })
-    }
-
-    fn store_file(&self, context: &mut Context) {
-        let mut bytes = (self.time_record.as_ref()).map_or(Vec::new(), TimeRecord::encode);
-        bytes.extend(&self.stored_heads);
-        let file = StateFile::Heads;
-        context.outputs.push(Output::Store { file, bytes });
-    }
-
-    /// Returns whether `time_record` has changed.
-    fn update_time_record(&mut self, context: &mut Context) -> bool {
-        let replica = &context.replica;
-        if let Some(StoredShift::Add {
-            unverified_slot, ..
-        }) = replica.clock.get_stored_shift()
-            && !std::mem::replace(&mut self.has_marked_history, true)
-            && let Some(correction_slot) = replica.clock.get_correction_slot()
-        {
-            (context.replica.history).mark_stored_segments(
-                unverified_slot,
-                correction_slot,
-                &mut context.outputs,
-            );
-            (context.replica.history).mark_archive(
-                context.time.slot,
-                correction_slot,
-                &mut context.outputs,
-            );
-        }
-        let fetched = (context.replica.ledger.iter_heads())
-            .filter(|head| head.received_slot >= replica.clock.get_time_start_slot());
-        let find_fetched_slot = || fetched.map(|head| head.slot).min().unwrap_or(Slot::MAX);
-        let record =
-            (replica.build_time_record(context.time.now, find_fetched_slot)).filter(|record| {
-                (self.time_record.as_ref()).is_none_or(|stored| !stored.is_equivalent(record))
-            });
-        record
-            .map(|record| self.time_record = Some(record))
-            .is_some()
-    }
-
-    fn store_silent_heads(&mut self, context: &mut Context) {
-        let has_new_record = self.update_time_record(context);
-        let has_store_failed = context.replica.take_heads_store_failure();
-        let cutoff = context.timing.get_silence_cutoff(context.time.slot);
-        let silent = context.replica.ledger.iter_silent_heads(cutoff);
-        let mut items = BTreeMap::from_iter(silent.map(|head| (head.item.id, &head.item.bytes)));
-        items.extend((self.suspended_heads.iter()).map(|(id, (bytes, ..))| (*id, bytes)));
-        items.extend(self.shifted_heads.iter().map(|(id, bytes)| (*id, bytes)));
-        if has_store_failed || has_new_record || !items.keys().eq(&self.stored_ids) {
-            let mut bytes = archive::FILE_HEADER.to_vec();
-            items
-                .values()
-                .for_each(|item| archive::append_entry(&mut bytes, &item[1..]));
-            self.stored_ids = items.into_keys().collect();
-            self.stored_heads = bytes;
-            self.store_file(context);
-        }
     }
 }
 

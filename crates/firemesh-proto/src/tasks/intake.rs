@@ -5,18 +5,15 @@ use firemesh_dissemination::rounds::RoundTiming;
 use firemesh_dissemination::state::verification_pacer::VerificationPacer;
 use firemesh_dissemination::wire::item::NOTICE_OVERHEAD_BYTES;
 use firemesh_log::{Bundle, CodecError, Run, Verdict};
-use firemesh_replica::item::decode_report_item;
+use firemesh_replica::item::{decode_report_item, split_bundle_item};
 use firemesh_replica::ledger::Comparison;
 use firemesh_types::UnitId;
 
 use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, Source, add_reports, is_useful_report};
-use crate::tasks::catch_up::shifted_bundle::split_bundle_item;
-use crate::tasks::catch_up::shifted_heads::{
-    accept_shifted_bundle, has_newer_shifted_run, is_before_shifted_head,
-};
-use crate::tasks::fork_search::compare_with_history;
-use crate::tasks::records::queue_head;
+use crate::tasks::forks::compare_with_history;
+use crate::tasks::offset_heads::{accept_offset_bundle, is_useful_offset_run};
+use crate::tasks::sync::queue_head;
 
 /// A bundle with fewer members is charged to its sender.
 const SMALL_MEMBER_COUNT: usize = 4;
@@ -36,15 +33,18 @@ pub struct Intake {
     pacer: VerificationPacer,
     /// The bundles with a key whose certificate has not arrived.
     blocked: Vec<(Received, Ms)>,
-    /// Small bundles that wait for a collector's bundle to supersede them, and bundles that
-    /// are ahead of a late source, each until its time.
+    /// Small bundles that wait for a collector's bundle to supersede them, each until its time.
     deferred: Vec<(Received, Ms)>,
+    /// The replica's, when the waiting bundles arrived, and when those in `verifying` did.
+    jump_count: u64,
+    verifying_jump_count: u64,
 }
 
 impl Intake {
     /// Takes a bundle item that the store lacks.
     pub fn add_bundle(&mut self, context: &mut Context, item: Received, is_requested: bool) {
-        let (shift, encoded) = split_bundle_item(&item.bytes);
+        self.drop_items_after_jump(context);
+        let (offset_slot_count, encoded) = split_bundle_item(&item.bytes);
         let bundle = match context.decode_bundle(encoded) {
             Ok(bundle) => bundle,
             Err(CodecError::Malformed) => {
@@ -82,8 +82,9 @@ impl Intake {
             return (item.sender.into_iter())
                 .for_each(|unit| context.reject_data(unit, item.is_signed));
         }
-        if shift > 0 {
-            let is_useful = has_newer_shifted_run(context, &bundle, &item);
+        if offset_slot_count > 0 {
+            let is_useful = (bundle.runs().iter())
+                .any(|run| is_useful_offset_run(context, run, offset_slot_count));
             return self.add_wrapped_bundle(context, item, bundle, is_useful);
         }
         if decode_report_item(&item.bytes).is_some() {
@@ -92,7 +93,7 @@ impl Intake {
                 || (bundle.runs().iter()).any(|run| is_useful_report(context, run));
             return self.add_wrapped_bundle(context, item, bundle, is_useful);
         }
-        answer_abandoned_runs(context, &item, &bundle);
+        answer_outdated_runs(context, &item, &bundle);
         // A forwarder could cut the runs' checkpoints and surveys, or make a bundle that fits no notice
         // of evidence. Collectors leave room for that.
         let is_malformed = item.bytes.len() + NOTICE_OVERHEAD_BYTES
@@ -115,12 +116,6 @@ impl Intake {
             return;
         }
         context.store.insert(context.now_ms, item.id, &item.bytes);
-        if bundle.slot() > context.time.slot + 1 {
-            if is_useful && self.deferred.len() < MAX_WAITING_COUNT {
-                (self.deferred).push((item, context.get_acceptance_ms(bundle.slot())));
-            }
-            return;
-        }
         // A rogue can send overheard uplinks ahead of their collector, and every member would forward both.
         let delay_ms = SMALL_BUNDLE_AGE_MS - context.get_slot_age_ms(bundle.slot());
         let round = context.timing.to_round(bundle.slot());
@@ -146,8 +141,9 @@ impl Intake {
                     .ledger
                     .get_head(run.certificate.key.unit)
                     .is_some_and(|head| {
-                        (URGENT_AGE_MS..SILENCE_MS)
-                            .contains(&context.get_slot_age_ms(head.slot + 1))
+                        !context.replica.directory.is_thinned(head.key.unit)
+                            && (URGENT_AGE_MS..SILENCE_MS)
+                                .contains(&context.get_slot_age_ms(head.slot + 1))
                     })
             });
             self.pending.push((item, bundle));
@@ -155,7 +151,7 @@ impl Intake {
         }
     }
 
-    /// A rogue can give one bundle ever smaller shifts, and a thief sign ever later reports, so each is
+    /// A rogue can give one bundle ever smaller age offsets, and a thief sign ever later reports, so each is
     /// charged to its sender.
     fn add_wrapped_bundle(
         &mut self,
@@ -180,6 +176,7 @@ impl Intake {
 
     /// Call it when a certificate may have arrived.
     pub fn retry_blocked(&mut self, context: &mut Context) {
+        self.drop_items_after_jump(context);
         for (item, received_ms) in std::mem::take(&mut self.blocked) {
             match context.decode_bundle(split_bundle_item(&item.bytes).1) {
                 Err(CodecError::UnknownKey(_)) => self.blocked.push((item, received_ms)),
@@ -188,7 +185,19 @@ impl Intake {
         }
     }
 
+    /// A bundle that has waited across a jump of the time has the wrong age offset.
+    fn drop_items_after_jump(&mut self, context: &mut Context) {
+        if std::mem::replace(&mut self.jump_count, context.replica.jump_count) != self.jump_count {
+            let waiting =
+                (self.blocked.drain(..).chain(self.deferred.drain(..))).map(|(item, _)| item);
+            for item in waiting.chain(self.pending.drain(..).map(|(item, _)| item)) {
+                context.store.remove(item.id);
+            }
+        }
+    }
+
     pub fn poll(&mut self, context: &mut Context) {
+        self.drop_items_after_jump(context);
         let due = self
             .deferred
             .extract_if(.., |(_, due_ms)| context.is_due(*due_ms));
@@ -209,8 +218,13 @@ impl Intake {
                 .saturating_sub(age_ms)
                 .clamp(SHORT_VERIFY_BATCH_MS, VERIFY_BATCH_MS)
         };
+        let deadlines_ms = self.pending.iter().map(|(_, bundle)| {
+            context.now_ms + context.load.get_deadline_age_ms()
+                - context.get_slot_age_ms(bundle.slot())
+        });
+        let ready_ms = self.pacer.get_ready_ms(context.now_ms, deadlines_ms);
         if context.is_due(self.pending_since_ms + wait_ms)
-            && (context.is_advertising() || context.is_due(self.pacer.ready_ms))
+            && (context.is_advertising() || context.is_due(ready_ms))
         {
             let mut member_count = 0;
             let fits_job = |(_, bundle): &mut (Received, Bundle)| {
@@ -219,6 +233,7 @@ impl Intake {
             };
             let bundles;
             (self.verifying, bundles) = self.pending.extract_if(.., fits_job).unzip();
+            self.verifying_jump_count = self.jump_count;
             self.pacer.expected_end_ms = context.start_verification(Verifier::Intake, bundles);
         }
     }
@@ -235,13 +250,17 @@ impl Intake {
             .zip(verdicts)
         {
             match (verdict, item.sender) {
+                (Ok(_), _) if self.verifying_jump_count != context.replica.jump_count => {
+                    context.store.remove(item.id);
+                }
                 // The sender is honest, but this node trusts another certificate of a member's id.
                 (Ok(bundle), _) if context.has_refused_certificate(&bundle) => {}
                 (Err(bundle), _)
                     if !context.has_refused_certificate(&bundle)
                         && self.try_queue_with_refused_certificates(context, &item) => {}
                 (Ok(bundle), sender) if split_bundle_item(&item.bytes).0 > 0 => {
-                    let unit = accept_shifted_bundle(context, &bundle, &item);
+                    let unit =
+                        accept_offset_bundle(context, &mut acceptance.catch_up, &bundle, &item);
                     acceptance.new_silent_heads.extend(sender.zip(unit));
                 }
                 (Ok(bundle), sender) if let Some(encoded) = decode_report_item(&item.bytes) => {
@@ -290,7 +309,7 @@ impl Intake {
 
     fn holds_expected_runs(&self, context: &Context) -> bool {
         let slot = self.pending[0].1.slot();
-        let heads = context.replica.ledger.iter_heads();
+        let heads = context.iter_local_heads();
         let expected_count = heads
             .filter(|head| head.slot + u64::from(head.run_length) == slot)
             .count();
@@ -322,9 +341,9 @@ fn has_sent_invalid_bundle(context: &Context, item: &Received) -> bool {
         .is_some_and(|[_, last_ms]| context.now_ms - last_ms < ROUND_MS)
 }
 
-/// The sender of such a run seems to be ahead and so requests nothing. The nodes that have asked it
-/// send their shifted heads.
-fn answer_abandoned_runs(context: &mut Context, item: &Received, bundle: &Bundle) {
+/// The sender of an older run with a later slot seems to be ahead, and so requests nothing. The nodes
+/// that have asked it send their heads.
+fn answer_outdated_runs(context: &mut Context, item: &Received, bundle: &Bundle) {
     let was_asked = |unit: &UnitId| {
         (context.peers.get(*unit)).is_some_and(|peer| peer.unanswered_sync_count > 0)
     };
@@ -332,7 +351,10 @@ fn answer_abandoned_runs(context: &mut Context, item: &Received, bundle: &Bundle
         return;
     };
     for run in bundle.runs() {
-        if is_before_shifted_head(context, run) && pay_sender(context, sender, 1.0) {
+        let head = context.replica.ledger.get_head(run.certificate.key.unit);
+        let is_outdated = head.is_some_and(|head| head.slot < bundle.slot())
+            && (context.replica.compare_with_head(context.time, run, false)).is_lt();
+        if is_outdated && pay_sender(context, sender, 1.0) {
             queue_head(context, run.certificate.key.unit);
         }
     }

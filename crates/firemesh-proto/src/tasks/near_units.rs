@@ -15,7 +15,7 @@ use firemesh_types::UnitId;
 
 use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, Source};
-use crate::tasks::fork_search::{ForkSearch, compare_with_history};
+use crate::tasks::forks::compare_with_history;
 
 const MAX_WAITING_COUNT: usize = 512;
 /// Forged uplinks in one name displace no other unit's.
@@ -42,15 +42,26 @@ impl NearUnits {
         frame: &[u8],
     ) -> Option<Ms> {
         let own_unit = context.get_own_unit();
-        if context.planner.get_distance_m(own_unit, origin)? > DIRECT_RANGE_M
-            || context.link.radio.is_overrun(context.now_ms)
+        let is_overloaded = context.is_saturated();
+        let (range_m, check_age_ms) = match is_overloaded {
+            true => (LOCAL_RANGE_M, OVERLOADED_CHECK_AGE_MS),
+            false => (DIRECT_RANGE_M, DIRECT_CHECK_AGE_MS),
+        };
+        // While the mesh is thinning, a new unit enters the plans' snapshot late.
+        let distance_m = context.planner.get_distance_m(own_unit, origin);
+        if distance_m.map_or(!context.timing.is_thinning(), |distance_m| {
+            distance_m > range_m
+        }) || context.link.radio.is_overrun(context.now_ms)
             || self.waiting.len() == MAX_WAITING_COUNT
         {
             return None;
         }
         let certificate = context.replica.directory.get_current(origin)?;
-        let bundle = Uplink::decode(frame, context.time.slot)?.read_bundle(certificate.clone())?;
-        if context.get_slot_age_ms(bundle.slot()) >= LIVE_MS {
+        let bundle = Uplink::decode(frame, context.get_max_peer_slot() - 1)?
+            .read_bundle(certificate.clone())?;
+        if context.get_slot_age_ms(bundle.slot()) >= LIVE_MS
+            || distance_m.is_none() && measure_distance_m(context, &bundle)? > range_m
+        {
             return None;
         }
         let earlier = self.waiting.iter().filter(|(_, unit, _)| *unit == origin);
@@ -68,8 +79,14 @@ impl NearUnits {
             match drones.contains(own_unit.to_index()) && drones.contains(origin.to_index()) {
                 true => 0,
                 false => {
-                    let shown_slot = context.replica.picture.get_entry(origin)?.sequence;
-                    DIRECT_CHECK_AGE_MS - context.get_slot_age_ms(shown_slot + 1)
+                    let shown_slot = match context.replica.picture.get_entry(origin) {
+                        Some(entry) => entry.sequence,
+                        None if context.timing.is_thinning() => {
+                            bundle.runs()[0].updates[0].slot().checked_sub(1)?
+                        }
+                        None => return None,
+                    };
+                    check_age_ms - context.get_slot_age_ms(shown_slot + 1)
                 }
             };
         let due_ms = context.now_ms + delay_ms.max(0);
@@ -86,12 +103,7 @@ impl NearUnits {
         self.shown.clear();
     }
 
-    pub fn poll(
-        &mut self,
-        context: &mut Context,
-        acceptance: &mut Acceptance,
-        fork_search: &mut ForkSearch,
-    ) {
+    pub fn poll(&mut self, context: &mut Context, acceptance: &mut Acceptance) {
         let expired = (self.shown).extract_if(.., |(bundle, _)| {
             context.get_slot_age_ms(bundle.slot()) >= LIVE_MS
                 || context.replica.ledger.compare_run(&bundle.runs()[0]) == Comparison::Rival
@@ -100,10 +112,6 @@ impl NearUnits {
             if !is_known(context, &bundle) {
                 // The history has it already, like a bundle from disk.
                 acceptance.accept_bundle(context, &bundle, &item, Source::Disk);
-                // Under overload most runs are in no bundle, and would crowd out other evidence.
-                if context.is_picture_fresh() && !context.load.is_past_capacity {
-                    fork_search.add_unwitnessed_evidence(context, &item);
-                }
             }
         }
         let mut bundles = Vec::new();
@@ -134,7 +142,7 @@ impl NearUnits {
                 self.failure_budget.charge(1.0);
                 continue;
             };
-            if bundle.slot() > context.time.slot + 1
+            if bundle.slot() > context.get_max_peer_slot()
                 || (self.shown.iter()).any(|(other, _)| other.id() == bundle.id())
             {
                 continue;
@@ -148,18 +156,35 @@ impl NearUnits {
                 is_signed: true,
                 sender: None,
             };
-            // It adds no coverage, because an overheard uplink says nothing of a path through the mesh.
+            // An overheard uplink says nothing of a path through the mesh.
+            (context.replica.history).add_coverage(
+                &bundle,
+                context.load.cadence,
+                false,
+                &context.replica.directory,
+            );
             (context.replica.history).append_item(
                 context.time.slot,
                 bundle.slot(),
                 &item.bytes,
                 &mut context.outputs,
             );
-            (context.replica).show_run(context.time, &bundle, 0, &mut context.outputs);
+            let (replica, run) = (&mut context.replica, &bundle.runs()[0]);
+            let is_outdated = replica.compare_with_head(context.time, run, true).is_lt();
+            replica.show_run(context.time, &bundle, 0, is_outdated, &mut context.outputs);
+            if !is_outdated {
+                replica.observe_live_run(context.time.now, run, &mut context.outputs);
+            }
             tracing::trace!(origin = %bundle.runs()[0].certificate.key.unit, age_ms = context.get_slot_age_ms(bundle.slot()), "uplink shown");
             self.shown.push((bundle, item));
         }
     }
+}
+
+/// The position in `single` is not verified.
+fn measure_distance_m(context: &Context, single: &Bundle) -> Option<f32> {
+    let fix = single.runs()[0].head().update().report.fix?;
+    Some(context.replica.own_log.get_fix()?.compute_distance_m(&fix) as f32)
 }
 
 fn is_known(context: &Context, single: &Bundle) -> bool {

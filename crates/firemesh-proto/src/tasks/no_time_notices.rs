@@ -48,6 +48,7 @@ impl NoTimeNotices {
     pub fn take_due_content(&mut self, context: &mut Context) -> Option<[u8; 4]> {
         let uptime_ms = context.get_uptime_ms();
         if !self.has_position_source
+            || !context.replica.identity.certificate.kind.is_origin()
             || context.replica.clock.get_time_source() != TimeSource::Neighbours
             || uptime_ms < MIN_INTERVAL_MS
             || context

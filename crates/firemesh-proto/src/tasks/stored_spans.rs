@@ -28,7 +28,7 @@ impl StoredSpans {
         let history = &context.replica.history;
         // Without stored bundles, the node's own ledger has the same runs.
         if !self.has_read_history && history.is_loaded() && history.has_stored_bundles() {
-            let slots = boot_slot.saturating_sub(MAX_SPAN_SLOT_COUNT)..=context.time.slot + 1;
+            let slots = boot_slot.saturating_sub(MAX_SPAN_SLOT_COUNT)..=context.get_max_peer_slot();
             let (mut ledger, bundles) = (Ledger::default(), history.iter_bundles(slots));
             for stored in bundles.filter_map(|bytes| context.decode_bundle(bytes).ok()) {
                 insert_bundle(&mut ledger, &stored, &mut forks);
@@ -73,7 +73,12 @@ mod tests {
 
     fn sign_run(signer: &Identity, slot: Slot, checkpoint: Option<Checkpoint>) -> Bundle {
         let (certificate, survey) = (signer.certificate.clone(), None);
-        let preamble = Preamble { checkpoint, survey }.into_boxed();
+        let preamble = Preamble {
+            checkpoint,
+            survey,
+            ..Preamble::default()
+        }
+        .into_boxed();
         let update =
             HashedUpdate::open_run(&certificate, slot, Report::default(), preamble.as_deref());
         let run = Run {
@@ -115,7 +120,7 @@ mod tests {
             bundles: vec![received, last],
             weight_seed: [9; 32],
         };
-        let mut acceptance = Acceptance::new(&[]);
+        let mut acceptance = Acceptance::default();
         for bundle in job.run().into_iter().map(Result::unwrap) {
             let bytes = encode_bundle_item(&encode_bundle(&bundle));
             let item = Received {

@@ -4,28 +4,22 @@
 use firemesh_clock::TimeSource;
 use firemesh_dissemination::context::Context;
 use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags};
-use firemesh_dissemination::wire::item::Item;
 use firemesh_link::budget::Budget;
 use firemesh_link::frame::{HEADER_BYTES, SIGNATURE_BYTES, Stamp};
-use firemesh_log::VerifyJob;
 use firemesh_types::UnitId;
-use rand::Rng;
 
 use crate::composition::observe_peer_time;
 
 const FRAME_CHECK_RATE_HZ: f64 = 20.0;
-const BUNDLE_CHECK_RATE_HZ: f64 = 1.0;
 
 pub struct TimeEvidence {
     frame_budget: Budget,
-    bundle_budget: Budget,
 }
 
 impl Default for TimeEvidence {
     fn default() -> Self {
         Self {
             frame_budget: Budget::new(FRAME_CHECK_RATE_HZ, FRAME_CHECK_RATE_HZ),
-            bundle_budget: Budget::new(BUNDLE_CHECK_RATE_HZ, BUNDLE_CHECK_RATE_HZ),
         }
     }
 }
@@ -36,48 +30,8 @@ impl TimeEvidence {
         let now = context.time.now;
         if self.frame_budget.try_spend(now, 1.0)
             && let Some(broadcast) = authenticate_broadcast(context, unit, frame)
-            && broadcast.time_source > TimeSource::WallClock
         {
             observe_peer_time(context, unit, broadcast.time_ms, broadcast.time_source);
-        }
-    }
-
-    /// Takes an authentic broadcast. Replays of two units outvote one live neighbour at a node without
-    /// GNSS time, but only the live one can forward a later run of another unit.
-    pub fn observe_bundles(
-        &mut self,
-        context: &mut Context,
-        sender: UnitId,
-        broadcast: &Broadcast,
-    ) {
-        let now = context.time.now;
-        if context.replica.clock.has_gnss_time()
-            || broadcast.time_ms < context.time.unix_ms
-            || !self.bundle_budget.has_balance(now)
-        {
-            return;
-        }
-        let witness = broadcast.items.iter().find_map(|bytes| {
-            let Item::Bundle(encoded) = Item::decode(bytes)? else {
-                return None;
-            };
-            let bundle = context.decode_bundle(encoded).ok()?;
-            let mut units = bundle.runs().iter().map(|run| run.certificate.key.unit);
-            let unit = units.find(|unit| *unit != sender)?;
-            Some((unit, bundle))
-        });
-        let Some((unit, bundle)) = witness else {
-            return;
-        };
-        self.bundle_budget.charge(1.0);
-        let time_ms = context.replica.get_incident().to_start_ms(bundle.slot());
-        let job = VerifyJob {
-            bundles: vec![bundle],
-            weight_seed: context.rng.random(),
-        };
-        if job.run().iter().all(Result::is_ok) {
-            (context.replica.clock).observe_time_witness(now, sender, broadcast.time_ms);
-            (context.replica.clock).observe_time_witness(now, unit, time_ms);
         }
     }
 }

@@ -134,9 +134,7 @@ fn a_constant_delay_of_a_second_reduces_the_load() {
     assert_eq!(mesh.get_status(0).fixes_per_signature, 2);
 }
 
-/// Known issue "Latency on the UDP radio".
 #[test]
-#[should_panic(expected = "an update is late")]
 fn one_hop_with_a_latency_of_800_ms_keeps_the_deadline() {
     let mut mesh = start_mesh("cccccc", 0.0, 10);
     mesh.restart_with_latency(800, 5);
@@ -144,15 +142,15 @@ fn one_hop_with_a_latency_of_800_ms_keeps_the_deadline() {
 }
 
 /// Returns a fleet whose radio has just gained 300 ms of latency.
-fn start_mesh_with_latency_increase() -> Mesh {
-    let mut mesh = start_mesh("cccccc", 0.2, 10);
+fn start_mesh_with_latency_increase(seed: u8) -> Mesh {
+    let mut mesh = start_mesh("cccccc", 0.2, seed);
     mesh.latency_ms = 300;
     mesh
 }
 
 #[test]
 fn a_fleet_recovers_from_a_latency_increase() {
-    let mut mesh = start_mesh_with_latency_increase();
+    let mut mesh = start_mesh_with_latency_increase(10);
     mesh.run_for(20);
     assert_on_time(&mut mesh, 20);
 }
@@ -161,22 +159,22 @@ fn a_fleet_recovers_from_a_latency_increase() {
 #[test]
 #[should_panic(expected = "an update is late")]
 fn a_latency_increase_delays_no_update() {
-    assert_on_time(&mut start_mesh_with_latency_increase(), 20);
+    for seed in 10..20 {
+        assert_on_time(&mut start_mesh_with_latency_increase(seed), 20);
+    }
 }
 
-/// Known issue "Latency on the UDP radio".
 #[test]
-#[should_panic(expected = "an update is late")]
 fn a_lossy_chain_with_a_long_latency_keeps_the_deadline() {
-    let mut mesh = start_mesh("cccc", 0.4, 10);
-    mesh.restart_with_latency(200, 5);
-    form_chain(&mut mesh);
-    assert_on_time(&mut mesh, 40);
+    for seed in 10..20 {
+        let mut mesh = start_mesh("cccc", 0.4, seed);
+        mesh.restart_with_latency(200, 5);
+        form_chain(&mut mesh);
+        assert_on_time(&mut mesh, 40);
+    }
 }
 
-/// Known issue "Latency on the UDP radio".
 #[test]
-#[should_panic(expected = "an update is late")]
 fn six_units_of_a_roster_of_600_with_a_long_latency_keep_the_deadline() {
     assert_on_time(&mut start_six_units_with_long_latency(600), 20);
 }
@@ -226,14 +224,34 @@ fn a_delay_that_some_frames_lack_counts_as_congestion() {
 }
 
 #[test]
-fn after_a_queue_no_delay_counts_as_latency() {
+fn a_queue_on_a_radio_with_latency_counts_as_congestion() {
     let mut mesh = start_mesh(MIXED_KINDS, 0.0, 18);
     mesh.restart_with_latency(80, 10);
     mesh.run_for(20);
     assert_eq!(mesh.get_status(0).fixes_per_signature, 1);
-    for (latency_ms, duration_s) in [(300, 1), (120, 25)] {
-        mesh.latency_ms = latency_ms;
-        mesh.run_for(duration_s);
-    }
+    mesh.max_delay_ms = 220;
+    mesh.run_for(5);
     assert_eq!(mesh.get_status(0).fixes_per_signature, 2);
+}
+
+/// The outer crew hears only the farthest crew, which is beyond the range that most units report.
+#[test]
+fn a_crew_with_one_distant_neighbour_gets_it_as_a_forwarder() {
+    let mut mesh = start_mesh("cccccccc", 0.0, 10);
+    let norths_m = [300.0, 320.0, 340.0, 360.0, 380.0, 400.0, 500.0, 0.0];
+    for (node, north_m) in mesh.nodes.iter_mut().zip(norths_m) {
+        node.position_deg[0] = 40.0 + north_m / 111_200.0;
+    }
+    mesh.nodes[7].partition = 1;
+    mesh.links.push([6, 7]);
+    mesh.bitrate_bps = 1_000_000;
+    mesh.restart_with_latency(0, 5);
+    mesh.run_for(10);
+    for _ in 0..40 {
+        assert_on_time(&mut mesh, 1);
+        assert!(
+            mesh.get_status(6).is_relay,
+            "the neighbour does not forward"
+        );
+    }
 }

@@ -252,9 +252,7 @@ fn neighbours_with_a_scheduled_rotation_forward_to_a_node_without_gnss_time() {
     assert!(get_sequence(2).is_some_and(|sequence| sequence + 6 >= get_sequence(3).unwrap()));
 }
 
-/// Known issue "A node without GNSS time beside scheduled rotations".
 #[test]
-#[should_panic(expected = "the unit with a scheduled rotation is not shown")]
 fn node_without_gnss_time_shows_units_with_a_scheduled_rotation() {
     let mut mesh = start_beside_scheduled_units();
     mesh.run_for(20);

@@ -5,6 +5,9 @@ use std::ops::Range;
 use firemesh_log::{Bundle, HashedUpdate, Run, Scheme, VerifiedBundle, VerifyJob, encode_bundle};
 use firemesh_types::{FeedEvent, Report, Slot};
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
 use crate::mesh::{Mesh, Node};
 
 /// The unit whose key signs two branches. Its own node is in partition 0.
@@ -227,9 +230,10 @@ fn fork_is_marked_when_its_only_witness_restarts_without_having_stored_it() {
     assert_marked_after_heal(&mut mesh, 0..4);
 }
 
-/// Returns an encoded bundle of the units 0 to 3. `has_fix` selects the branch of `FORKED_INDEX`.
-fn sign_large_bundle(mesh: &Mesh, slot: Slot, has_fix: bool) -> Vec<u8> {
-    let singles = mesh.nodes[..4].iter().enumerate().map(|(index, node)| {
+/// Returns an encoded bundle of the units `indices`. `has_fix` selects the branch of `FORKED_INDEX`.
+fn sign_bundle(mesh: &Mesh, indices: Range<usize>, slot: Slot, has_fix: bool) -> Vec<u8> {
+    let singles = indices.map(|index| {
+        let node = &mesh.nodes[index];
         let certificate = node.identity.certificate.clone();
         let fix = mesh.nodes[4].get_entry(index).unwrap().report.fix;
         let has_fix = has_fix || index != FORKED_INDEX;
@@ -262,7 +266,7 @@ fn hide_branches(mesh: &mut Mesh, sides: [Range<usize>; 2]) {
     mesh.run_for(1);
     let slot = mesh.authority.incident().to_slot(mesh.get_unix_ms()) - 1;
     for (side, has_fix) in sides.into_iter().zip([false, true]) {
-        let encoded = sign_large_bundle(mesh, slot, has_fix);
+        let encoded = sign_bundle(mesh, 0..4, slot, has_fix);
         side.for_each(|index| mesh.add_to_history(index, &encoded));
     }
 }
@@ -287,7 +291,7 @@ fn fork_in_large_bundles_at_two_listeners_is_marked_on_a_busy_channel() {
     assert_hidden_branches_are_marked(start_busy_mesh(12), [10..11, 11..12]);
 }
 
-/// The branches are hidden during heavy loss, which suspends the inventories of their slot.
+/// The branches are hidden during heavy loss.
 fn assert_marked_after_heavy_loss(mut mesh: Mesh) {
     mesh.run_for(8);
     mesh.frame_loss = 0.7;
@@ -303,9 +307,7 @@ fn fork_during_heavy_loss_is_marked_afterwards() {
     assert_marked_after_heavy_loss(Mesh::start(12));
 }
 
-/// Known issue "Forks under congestion".
 #[test]
-#[should_panic(expected = "the fork is not marked")]
 fn fork_during_heavy_loss_is_marked_afterwards_on_a_busy_channel() {
     assert_marked_after_heavy_loss(start_busy_mesh(12));
 }
@@ -349,10 +351,8 @@ fn fork_is_marked_when_one_branch_was_only_overheard_on_a_one_way_link() {
     assert_marked_after_heal(&mut mesh, 0..5);
 }
 
-/// Known issue "Two branches that end in one slot".
 #[test]
-#[should_panic(expected = "the fork is not marked")]
-fn fork_is_marked_when_a_fetched_head_has_a_rival_in_its_slot() {
+fn fork_is_marked_when_a_fetched_head_has_a_conflict_in_its_slot() {
     let (witness, courier) = (4..5, 5..6);
     let mut mesh = Mesh::start(6);
     mesh.kill_node(courier.start);
@@ -377,9 +377,7 @@ fn fork_is_marked_when_a_fetched_head_has_a_rival_in_its_slot() {
     assert!(is_done, "the fork is not marked");
 }
 
-/// Known issue "A late mark after a disturbance".
 #[test]
-#[should_panic(expected = "the fork is marked late")]
 fn fork_in_a_fetched_head_is_marked_in_time_after_heavy_loss() {
     let (witness, courier) = (4..5, 5..6);
     let mut mesh = Mesh::start(6);
@@ -424,5 +422,84 @@ fn fork_is_marked_when_two_lone_nodes_each_heard_a_branch_briefly() {
         mesh.kill_node(FORKED_INDEX);
         mesh.run_for(10);
         assert_marked_after_heal(&mut mesh, 0..3);
+    }
+}
+
+#[test]
+fn fork_is_marked_when_a_listener_heard_a_branch_briefly_in_a_group() {
+    let (mut mesh, listener, group) = (Mesh::start(10), 3..4, 4..10);
+    mesh.nodes[listener.start].has_gnss = false;
+    restart_nodes(&mut mesh, listener.clone(), 0);
+    mesh.run_for(12);
+    let clone_index = add_clone(&mut mesh, FORKED_INDEX);
+    set_partition(&mut mesh, listener.clone(), 2);
+    set_partition(&mut mesh, group, CLONE_PARTITION);
+    mesh.start_node(clone_index);
+    mesh.run_for(15);
+    set_partition(&mut mesh, listener.clone(), CLONE_PARTITION);
+    mesh.run_for(3);
+    set_partition(&mut mesh, listener, 2);
+    mesh.run_for(12);
+    assert_marked_after_heal(&mut mesh, 0..4);
+}
+
+#[test]
+fn fork_is_marked_on_a_busy_channel_when_the_sides_share_most_units() {
+    let mut mesh = start_busy_mesh(14);
+    let clone_index = add_clone(&mut mesh, FORKED_INDEX);
+    // Each side has two nodes of its own. The others are off, and both sides hold their last runs.
+    set_partition(&mut mesh, 12..14, CLONE_PARTITION);
+    (1..10).for_each(|index| mesh.kill_node(index));
+    mesh.run_for(1);
+    mesh.start_node(clone_index);
+    for _ in 0..24 {
+        (0..100).for_each(|_| mesh.run_step());
+        let slot = mesh.authority.incident().to_slot(mesh.get_unix_ms()) - 1;
+        let shared = sign_bundle(&mesh, 1..10, slot, true);
+        (10..14).for_each(|index| mesh.add_to_history(index, &shared));
+    }
+    mesh.kill_node(clone_index);
+    mesh.kill_node(FORKED_INDEX);
+    mesh.run_for(6);
+    assert_marked_after_heal(&mut mesh, 10..14);
+}
+
+/// The invariant: two connected honest holders make the proof, whatever came before. The branches
+/// are single runs that reach no forwarder, so this is the slowest case.
+#[test]
+fn fork_is_marked_after_random_partitions_losses_and_restarts() {
+    for seed in 0..12 {
+        let rng = &mut ChaCha12Rng::seed_from_u64(seed);
+        let mut mesh = if seed % 2 == 0 {
+            Mesh::start(9)
+        } else {
+            start_busy_mesh(9)
+        };
+        mesh.is_history_restored = true;
+        let split_index = rng.random_range(5..9);
+        let holders = [
+            rng.random_range(4..split_index),
+            rng.random_range(split_index..9),
+        ];
+        set_partition(&mut mesh, split_index..9, CLONE_PARTITION);
+        hide_branches(&mut mesh, holders.map(|index| index..index + 1));
+        for _ in 0..5 {
+            mesh.frame_loss = rng.random_range(0.0..0.8);
+            let index = rng.random_range(4..9);
+            match rng.random_range(0..3) {
+                0 => run_one_way(
+                    &mut mesh,
+                    [[0, CLONE_PARTITION], [CLONE_PARTITION, 0]][index % 2],
+                    4,
+                ),
+                1 if !holders.contains(&index) => restart_nodes(&mut mesh, index..index + 1, 2),
+                _ => run_contact(&mut mesh, split_index..9, rng.random_range(0..100)),
+            }
+            mesh.run_for(rng.random_range(0..8));
+        }
+        mesh.frame_loss = 0.2;
+        set_partition(&mut mesh, 4..9, 0);
+        println!("seed {seed}");
+        assert_witnesses_mark(&mut mesh, 300);
     }
 }

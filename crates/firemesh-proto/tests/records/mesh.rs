@@ -4,17 +4,22 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Authority, Identity, Record, Roster, VerdictCache, enable_simulation_cache};
+use firemesh_log::{
+    Authority, Identity, Record, Roster, UnitDescription, VerdictCache, enable_simulation_cache,
+};
 use firemesh_proto::{Boot, Input, Output, Protocol, RotatingNode, StateFile, StoredState};
 use firemesh_types::{
-    FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey, LinkId, Monotonic, PictureEntry,
-    ProtocolStatus, RadioProfile, UnitId, UnitKind, UnixMs,
+    FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey, LinkId, MessageBody, MessageId,
+    MessageRefusal, Monotonic, PictureEntry, ProtocolStatus, RadioProfile, UnitId, UnitKind,
+    UnitRole, UnixMs,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use crate::radio::{Radio, RadioKind};
 
+/// The unit that is certified with the command role.
+pub const COMMAND_INDEX: usize = 0;
 const START_MS: UnixMs = 1_800_000_000_000;
 const STEP_MS: u64 = 5;
 
@@ -60,6 +65,8 @@ pub struct Node {
     pub has_gnss: bool,
     /// Without it, the receiver reports only the time.
     pub has_fix: bool,
+    /// Latitude and longitude. They do not decide which nodes hear each other.
+    pub position_deg: [f64; 2],
     pub gnss_error_ms: i64,
     /// The bytes of all frames of `FrameType::Record` that the node has sent.
     pub record_byte_count: usize,
@@ -123,17 +130,25 @@ impl Mesh {
     }
 
     fn enroll_kinds(&mut self, kinds: &[UnitKind]) -> Vec<Record> {
-        let units = Vec::from_iter(
-            ((self.nodes.len()..).zip(kinds))
-                .map(|(index, kind)| (format!("Crew {index}"), *kind, self.make_seed())),
-        );
-        let identities = self.authority.enroll_all(&units).unwrap();
+        let units = ((self.nodes.len()..).zip(kinds)).map(|(index, kind)| {
+            let description = UnitDescription {
+                role: (index == COMMAND_INDEX).then_some(UnitRole::Command),
+                ..UnitDescription::new(&format!("Crew {index}"), *kind)
+            };
+            (description, self.make_seed())
+        });
+        let units = Vec::from_iter(units);
+        let identities = self.authority.enroll_units(units).unwrap();
         let roster = Arc::new(self.authority.build_roster());
         let records = (identities.iter())
             .map(|identity| Record::Certificate(identity.certificate.clone()))
             .collect();
         self.nodes
             .extend(identities.into_iter().map(|identity| Node {
+                position_deg: [
+                    40.0 + 1e-5 * f64::from(identity.certificate.key.unit.0),
+                    -120.0,
+                ],
                 identity: Arc::new(identity),
                 roster: roster.clone(),
                 partition: 0,
@@ -192,6 +207,7 @@ impl Mesh {
                 counter: read_file(StateFile::Counter),
                 records: read_file(StateFile::Records),
                 heads: read_file(StateFile::Heads),
+                messages: read_file(StateFile::Messages),
                 picture: node.stored_picture.clone(),
                 history_segments: Vec::from_iter(node.files.keys().filter_map(|file| match file {
                     StateFile::History(segment) if self.is_history_restored => Some(*segment),
@@ -222,6 +238,20 @@ impl Mesh {
         for record in records {
             self.nodes[index].handle_input(now, Input::Record(&record.encode()));
         }
+    }
+
+    pub fn send_message(
+        &mut self,
+        index: usize,
+        body: MessageBody,
+    ) -> Result<MessageId, MessageRefusal> {
+        let (now, node) = (self.get_now(), &mut self.nodes[index]);
+        node.handle_input(now, Input::Messages(&[body]));
+        let reply = node.outputs.iter().rev().find_map(|output| match output {
+            Output::MessageReply(reply) => Some(reply.clone()),
+            _ => None,
+        });
+        reply.unwrap().map(|ids| ids[0])
     }
 
     /// Hands a running node its new keys.
@@ -276,7 +306,7 @@ impl Mesh {
         for index in 0..self.nodes.len() {
             let node = &mut self.nodes[index];
             if node.has_gnss && self.elapsed_ms.is_multiple_of(100) {
-                node.feed_position(now, unix_ms + node.gnss_error_ms, index);
+                node.feed_position(now, unix_ms + node.gnss_error_ms);
             }
             for (key, frame) in node.run_step(now, self.elapsed_ms) {
                 self.broadcast_frame(index, key, &frame);
@@ -371,10 +401,10 @@ impl Node {
         }
     }
 
-    fn feed_position(&mut self, now: Monotonic, time_ms: UnixMs, index: usize) {
+    fn feed_position(&mut self, now: Monotonic, time_ms: UnixMs) {
         let fix = self.has_fix.then_some(GnssFix {
-            latitude_deg: 40.0 + 1e-5 * index as f64,
-            longitude_deg: -120.0,
+            latitude_deg: self.position_deg[0],
+            longitude_deg: self.position_deg[1],
             altitude_hae_m: None,
             ground_velocity_mps: None,
             climb_mps: None,

@@ -90,7 +90,7 @@ impl Incident {
         }
     }
 
-    /// As `firemesh authority rotate`, with `--at` if `delay_ms` is `Some`.
+    /// As `firemesh authority rotate`, with the `--at` of 0.3.0 if `delay_ms` is `Some`.
     fn rotate_unit(&mut self, index: usize, delay_ms: Option<UnixMs>) -> (Identity, Vec<Record>) {
         let time_ms = self.mesh.get_unix_ms() + delay_ms.unwrap_or(HOP_KEY_DELAY_MS);
         let first_slot = delay_ms.map_or(0, |_| self.mesh.authority.incident().to_slot(time_ms));

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use firemesh_log::{Identity, Record};
-use firemesh_proto::wire::key_request::KeyRequest;
+use firemesh_proto::wire::sync_frame::encode_sync_frame;
+use firemesh_sync::{Status, SyncMessage};
 use firemesh_types::{KeyId, UnitId};
 
 use crate::mesh::{Mesh, Node};
@@ -230,14 +231,18 @@ fn forged_requests_keep_no_chunk_back_and_cost_little() {
     let byte_count = mesh.nodes[2].record_byte_count;
     for step_index in 0..2000 {
         let unit = UnitId(step_index % 4);
-        let request = KeyRequest {
+        let status = Status {
             hop_key_epoch: 0,
             key_epoch: 0,
-            keys: vec![KeyId { unit, epoch: 0 }],
-            is_announcement: false,
+            unknown_keys: vec![KeyId { unit, epoch: 0 }],
+            summary: None,
         };
         // Its entry is in the last chunk, and that of unit 4 in the first.
-        mesh.inject_frame(&request.encode(UnitId(404)));
+        mesh.inject_frame(&encode_sync_frame(
+            UnitId(404),
+            &SyncMessage::Status(status),
+            0,
+        ));
         mesh.run_step();
     }
     assert_eq!(mesh.get_status(4).hop_key_epoch, 1);
@@ -249,11 +254,11 @@ fn forged_requests_keep_no_chunk_back_and_cost_little() {
 fn request_of_an_unknown_unit_is_answered_at_any_time() {
     let mut mesh = Mesh::start(4);
     change_hop_key(&mut mesh, 3);
-    let request = KeyRequest {
+    let status = Status {
         hop_key_epoch: 0,
         key_epoch: 0,
-        keys: Vec::new(),
-        is_announcement: false,
+        unknown_keys: Vec::new(),
+        summary: None,
     };
     let count_bytes = |mesh: &Mesh| {
         mesh.nodes
@@ -265,7 +270,11 @@ fn request_of_an_unknown_unit_is_answered_at_any_time() {
     for _ in 0..10 {
         (0..90).for_each(|_| mesh.run_step());
         let byte_count = count_bytes(&mesh);
-        mesh.inject_frame(&request.encode(UnitId(100)));
+        mesh.inject_frame(&encode_sync_frame(
+            UnitId(100),
+            &SyncMessage::Status(status.clone()),
+            0,
+        ));
         mesh.run_step();
         assert!(count_bytes(&mesh) > byte_count + 100);
     }
@@ -342,7 +351,7 @@ fn early_hop_key_is_undone_after_two_nodes_started_on_a_wrong_time() {
     assert_rejoin(&mut mesh, 4);
 }
 
-/// The known issue "Nodes that start together on a future time". A spoofer would cause the same inputs.
+/// The limit of the time "No witness". A spoofer would cause the same inputs.
 #[test]
 #[should_panic(expected = "the early hop key is kept")]
 fn early_hop_key_is_undone_although_the_wall_clocks_were_ahead_too() {
@@ -456,6 +465,8 @@ fn missed_hop_key_is_recovered_while_the_fallback_key_is_jammed() {
     let mut mesh = Mesh::start_on_radio(5, RadioKind::Hopping);
     mesh.kill_node(4);
     change_hop_key(&mut mesh, 3);
+    // The jammer passes on no chunk under the old key, as its honest node would.
+    mesh.kill_node(3);
     mesh.is_fallback_key_jammed = true;
     mesh.start_node(4);
     assert_rejoin(&mut mesh, 1);

@@ -67,9 +67,7 @@ fn every_node_reports_the_conflict_and_other_units_are_then_on_time() {
     }
 }
 
-/// The known issue "One id enrolled twice".
 #[test]
-#[should_panic(expected = "an update is late")]
 fn other_units_are_on_time_as_soon_as_the_groups_meet() {
     let mut mesh = join_groups(3);
     mesh.frame_loss = 0.4;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use firemesh_log::{Authority, MAX_PERIMETER_BYTES, Record, decode_record_file};
 use firemesh_proto::StateFile;
-use firemesh_proto::wire::record::PerimeterFrame;
+use firemesh_proto::wire::sync_frame::encode_sync_frame;
+use firemesh_sync::{Collection, Listing, RecordFilter, Request, SyncMessage};
 use firemesh_types::{FeedEvent, SigningState, Trust, UnitId, UnitKind};
 
 use crate::mesh::{Mesh, Node};
@@ -122,9 +123,7 @@ fn superseded_file_is_no_conflict_at_a_node_that_started_later() {
     assert!(!has_refused(&mesh.nodes[1]));
 }
 
-/// The known issue "A false report of a second authority".
 #[test]
-#[should_panic(expected = "the only authority is reported")]
 fn late_file_of_a_scheduled_rotation_is_no_conflict() {
     let mut mesh = Mesh::start(4);
     let (activation_ms, seed) = (mesh.get_unix_ms() + 600_000, mesh.make_seed());
@@ -161,7 +160,7 @@ fn late_revocation_of_a_unit_with_an_unknown_replacement_is_no_conflict() {
     );
 }
 
-/// The known issue "A scheduled rotation skips a slot".
+/// A limit of the rotations that 0.3.0 has scheduled.
 #[test]
 #[should_panic(expected = "a slot is skipped")]
 fn scheduled_rotation_leaves_no_slot_unsigned() {
@@ -204,9 +203,23 @@ fn revoked_unit_keeps_its_last_position_on_a_disk_of_the_previous_release() {
     );
 }
 
-/// The known issue "A mesh without GNSS time".
 #[test]
-#[should_panic(expected = "the revocation does not spread")]
+fn perimeter_spreads_promptly_while_no_node_has_gnss_time() {
+    for start_s in 5..17 {
+        let mut mesh = Mesh::start(2);
+        for index in 0..2 {
+            mesh.nodes[index].has_gnss = false;
+            mesh.start_node(index);
+        }
+        mesh.run_for(start_s);
+        let perimeter = mesh.authority.sign_perimeter(vec![7; 200]).unwrap();
+        mesh.submit_records(0, &[perimeter]);
+        let is_spread = mesh.run_until(10, |nodes| nodes[1].get_perimeter_version() == Some(1));
+        assert!(is_spread, "start_s={start_s}");
+    }
+}
+
+#[test]
 fn revocation_spreads_while_no_node_has_gnss_time() {
     let mut mesh = Mesh::start(3);
     for index in 0..3 {
@@ -465,13 +478,19 @@ fn forged_requests_draw_no_perimeter_onto_the_fallback_key() {
     let perimeter = mesh.authority.sign_perimeter(vec![1; 5000]).unwrap();
     mesh.nodes[0].partition = 1;
     mesh.submit_records(0, &[perimeter]);
-    let request = PerimeterFrame::Request {
+    let request = SyncMessage::Request(Request {
         holder: UnitId(0),
-        missing_ids: Vec::new(),
-    };
+        time: None,
+        hop_key_epoch: 0,
+        collection: Collection::Perimeter,
+        listing: Listing::Filter(RecordFilter::new(&[], 0, 100)),
+        partial_record: None,
+    });
+    // Only a node that has sent its summary answers, as it does once its submission is unconfirmed.
+    mesh.run_for(4);
     let byte_count = mesh.nodes[0].record_byte_count;
     for _ in 0..400 {
-        mesh.inject_frame(&request.encode(UnitId(1)));
+        mesh.inject_frame(&encode_sync_frame(UnitId(1), &request, 0));
         mesh.run_step();
     }
     assert!(mesh.nodes[0].record_byte_count - byte_count < 500);
@@ -554,9 +573,7 @@ fn check_submissions_without_the_hop_key(enrolled_count: usize, is_restarted: bo
     }
 }
 
-/// The known issue "A revoked device that was away".
 #[test]
-#[should_panic(expected = "the device does not know of its revocation")]
 fn returning_device_learns_of_its_revocation_before_the_hop_key_changes() {
     let mut mesh = Mesh::start(3);
     mesh.nodes[2].partition = 1;
@@ -631,9 +648,7 @@ fn large_rotation_leaves_a_retired_node_over_one_lossy_link_and_its_offers_end()
     }
 }
 
-/// The known issue "A large file at a locked-out node".
 #[test]
-#[should_panic(expected = "certificates are missing")]
 fn large_enrolment_leaves_a_retired_node_that_restarts() {
     let mut mesh = start_mesh_with_uninformed_node(RadioKind::Udp);
     let certificates = mesh.enroll_units(100);

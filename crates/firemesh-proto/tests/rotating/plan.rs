@@ -1,7 +1,9 @@
 //! A plan is a connected dominating set that rotates, and that liars can enlarge only a little.
 
+use std::f32::consts::TAU;
+
 use firemesh_dissemination::parameters::CLASS_COUNT;
-use firemesh_dissemination::plan::Topology;
+use firemesh_dissemination::plan::{Graph, Topology};
 use firemesh_types::UnitId;
 use fixedbitset::FixedBitSet;
 use proptest::prelude::*;
@@ -27,14 +29,14 @@ fn build_topology(seed: u64, unit_count: usize, drone_count: usize, length_m: f3
         known: build_set(unit_count),
         candidates: build_set(unit_count),
         drones: build_set(drone_count),
+        aircraft: FixedBitSet::new(),
         ranges_m: RANGES_M,
         blocked: vec![Vec::new(); unit_count],
     }
 }
 
 fn block_link(topology: &mut Topology, first: usize, second: usize) {
-    topology.blocked[first].push(UnitId(second as u16));
-    topology.blocked[second].push(UnitId(first as u16));
+    topology.block_link(UnitId(first as u16), UnitId(second as u16));
 }
 
 /// Returns whether `units` are connected by links among themselves.
@@ -99,6 +101,17 @@ proptest! {
         }
     }
 
+    #[test]
+    fn no_drone_forwards_in_two_consecutive_rounds_where_there_is_a_choice(seed: u64) {
+        let topology = build_topology(seed, 300, 150, 25_000.0);
+        let mut previous = FixedBitSet::new();
+        for round in ROUND..ROUND + 3 * CLASS_COUNT {
+            let members = topology.compute_next_plan(round, &previous).members;
+            prop_assert!(members.is_disjoint(&previous));
+            previous = members;
+        }
+    }
+
     /// A liar that is in every plan would not be routed around.
     #[test]
     fn central_position_wins_one_round_in_three_at_most(seed: u64) {
@@ -135,5 +148,104 @@ proptest! {
         }
         let honest_count = topology.compute_plan(ROUND).count_ones(..250);
         prop_assert!(honest_count <= honest_size + 3, "{honest_count} honest members");
+    }
+}
+
+/// Returns `crew_count` crews on a ring, after `drone_count` drones that are evenly spaced on it.
+fn build_ring(seed: u64, crew_count: usize, drone_count: usize, radius_m: f32) -> Topology {
+    let mut topology = build_topology(seed, crew_count + drone_count, drone_count, 1.0);
+    for (unit, position) in topology.positions.iter_mut().enumerate() {
+        let count = if unit < drone_count {
+            drone_count
+        } else {
+            crew_count
+        };
+        let (sine, cosine) = (TAU * unit as f32 / count as f32).sin_cos();
+        let distance_m = radius_m + position[1] / 4.0;
+        *position = [distance_m * cosine, distance_m * sine];
+    }
+    topology
+}
+
+#[test]
+fn a_ring_of_crews_is_closed_and_has_few_more_members_than_hops() {
+    for seed in 0..4 {
+        let topology = build_ring(seed, 500, 0, 10_000.0);
+        let plan = topology.compute_plan(ROUND);
+        let hop_count = (TAU * 10_250.0 / RANGES_M[0]) as usize;
+        assert!(plan.count_ones(..) <= hop_count * 11 / 10, "{plan}");
+        for member in plan.ones() {
+            let mut others = plan.clone();
+            others.remove(member);
+            assert!(is_connected(&topology, &others), "seed {seed}");
+        }
+    }
+}
+
+/// Each drone covers the ring to just beyond the next, so six of the eleven are the optimum.
+#[test]
+fn a_large_fleet_has_the_smallest_plan_and_a_second_forwarder_for_each_crew() {
+    let topology = build_ring(1, 1100, 11, 9000.0);
+    let mut previous = topology.compute_plan(ROUND - 1);
+    for round in ROUND..ROUND + CLASS_COUNT {
+        let plan = topology.compute_next_plan(round, &previous);
+        assert_eq!(plan.members.count_ones(..), 6);
+        let planned = &(&plan.members | &plan.standbys) | &previous;
+        for crew in 11..1111 {
+            let count = topology.find_neighbours(crew).intersection_count(&planned);
+            assert!(count >= 2, "crew {crew} has {count} forwarders");
+        }
+        previous = plan.members;
+    }
+}
+
+#[test]
+fn a_false_report_that_cuts_a_chain_leaves_both_ends_of_its_link_members() {
+    let mut topology = build_topology(1, 5, 0, 1.0);
+    topology.positions = (0..5).map(|unit| [unit as f32, 0.0]).collect();
+    for (first, second) in (0..5).flat_map(|first| (0..5).map(move |second| (first, second))) {
+        if usize::abs_diff(first, second) > 1 || (first, second) == (3, 2) {
+            block_link(&mut topology, first, second);
+        }
+    }
+    for round in ROUND..ROUND + CLASS_COUNT {
+        assert!(topology.compute_plan(round).contains_all_in_range(1..4));
+    }
+}
+
+proptest! {
+    #![proptest_config(get_property_config(64))]
+
+    #[test]
+    fn cut_vertices_are_those_that_removing_each_unit_finds(seed: u64, drone_count in 0..3usize) {
+        let mut topology = build_topology(seed, 40, drone_count, 14_000.0);
+        topology.candidates.remove_range(36..);
+        let graph = Graph::new(&topology);
+        let main_part = graph.find_main_part(&topology.candidates);
+        let forwarders = &main_part & &topology.candidates;
+        prop_assert!(is_connected(&topology, &forwarders));
+        let is_cut_vertex = |unit: &usize| {
+            let mut others = forwarders.clone();
+            others.remove(*unit);
+            let is_served = |other| other == *unit || is_dominated(&topology, &others, other);
+            !is_connected(&topology, &others) || !main_part.ones().all(is_served)
+        };
+        let mut found = Vec::from_iter(graph.list_cut_vertices().into_iter().map(|(unit, _)| unit));
+        found.sort_unstable();
+        prop_assert_eq!(found, Vec::from_iter(forwarders.ones().filter(is_cut_vertex)));
+    }
+}
+
+#[test]
+fn a_large_fleet_with_repeaters_plans_without_its_aircraft() {
+    for (unit_count, uses_aircraft) in [(600, false), (300, true)] {
+        let mut topology = build_topology(1, unit_count, 60, 40_000.0);
+        topology.aircraft = (20..60).collect();
+        let mut plans = (ROUND..ROUND + CLASS_COUNT).map(|round| topology.compute_plan(round));
+        assert!(plans.clone().all(|plan| is_connected(&topology, &plan)));
+        assert_eq!(
+            plans.any(|plan| !plan.is_disjoint(&topology.aircraft)),
+            uses_aircraft
+        );
     }
 }

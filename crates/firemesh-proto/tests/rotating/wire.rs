@@ -3,19 +3,21 @@
 use std::sync::LazyLock;
 
 use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, OVERHEAD_BYTES, ReceiverTags};
-use firemesh_dissemination::wire::item::{
-    Item, NoticeKind, Tips, compute_item_id, encode_fragments, encode_notice,
-};
+use firemesh_dissemination::wire::item::{Item, NoticeKind, encode_fragments, encode_notice};
 use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_dissemination::wire::poll::Poll;
-use firemesh_dissemination::wire::request::{Envelope, RecordFilter, Request};
+use firemesh_dissemination::wire::request::{Envelope, Request};
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::acknowledgement::{decode_acknowledgement, encode_acknowledgement};
 use firemesh_link::frame::{HEADER_BYTES, Header, SIGNATURE_BYTES, SLOT_BITS, Stamp};
+use firemesh_link::receipts::{RECEIPT_BYTES, Receipt};
 use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Run, Scheme};
+use firemesh_proto::wire::fingerprints::{FingerprintGroup, Fingerprints, RunSpan};
+use firemesh_proto::wire::inventory::{BundleList, Inventory};
 use firemesh_replica::coverage::Coverage;
 use firemesh_replica::item::encode_bundle_item;
-use firemesh_sync::records::RecordDigest;
+use firemesh_sync::Summary;
+use firemesh_sync::records::compute_record_id;
 use firemesh_types::{KeyId, MAX_UNIT_COUNT, Report, Slot, UnitId, UnitKind, UnixMs};
 use proptest::collection::{btree_map, btree_set, vec};
 use proptest::option;
@@ -56,29 +58,22 @@ fn generate_bytes(max_length: usize) -> impl Strategy<Value = Vec<u8>> {
 prop_compose! {
     fn generate_poll()(
         slot in generate_recent_slot(),
+        step_count in option::of(0..512i64),
         received in btree_set(generate_unit(), 0..100),
     ) -> Poll {
-        Poll { slot, received: Vec::from_iter(received) }
+        Poll { slot, round_trip_ms: step_count.map(|count| 4 * count), received: Vec::from_iter(received) }
     }
 }
 
 prop_compose! {
     fn generate_digest()(
         items in vec(any::<(u32, bool)>(), 0..20),
-        [hop_key_epoch, perimeter_version, count] in [0..1000u32, 0..1000u32, 1..20_000u32],
         queued_count in 0..=64u8,
-        checksum: u32,
         (head_count, silent_lag) in (0..=8192u16, 0..1u64 << 40),
         range_codes: [u8; 3],
-        first_unknown_unit in generate_unit(),
-        urgent_counts in [0..256u16, 0..256u16],
     ) -> Digest {
-        let count = count + u32::from(first_unknown_unit.0);
-        let records = RecordDigest { hop_key_epoch, perimeter_version, count, checksum };
-        Digest {
-            items, queued_count, records, head_count, silent_lag, range_codes, first_unknown_unit,
-            urgent_counts, certificate_checksum: checksum as u8,
-        }
+        let sync = Summary { head_count, silent_lag, ..Summary::default() };
+        Digest { items, queued_count, range_codes, sync }
     }
 }
 
@@ -97,7 +92,9 @@ prop_compose! {
     fn generate_broadcast()(
         duty_mask in 0..16u8,
         cadence in 1..=8u8,
-        [is_busy, is_flooded] in any::<[bool; 2]>(),
+        [is_busy, is_flooded, is_probe] in any::<[bool; 3]>(),
+        polls in vec(generate_poll(), 0..=3),
+        receipts in vec((generate_unit(), any::<u16>(), any::<u16>()), 0..=7),
         sensor_reports in 0..1u32 << 16,
         acknowledgers: Option<[u8; 4]>,
         digest in option::of(generate_digest()),
@@ -109,6 +106,10 @@ prop_compose! {
             cadence,
             is_busy,
             is_flooded,
+            uptime_ms: sensor_reports as u16,
+            is_probe,
+            polls,
+            receipts: Vec::from_iter(receipts.into_iter().map(|(unit, sequence, mask)| Receipt::new(unit, sequence, mask))),
             sensor_reports,
             acknowledgers,
             digest,
@@ -123,33 +124,32 @@ prop_compose! {
         is_flooded: bool,
         items in vec(any::<u32>(), 0..20),
         symbol_counts in vec((generate_recent_slot(), 0..200usize), 0..4),
-        record_ids in option::of(vec(any::<u64>(), 0..400)),
-        heads in btree_map(generate_unit(), prop_oneof![Just(0), 1..SLOT], 0..20),
     ) -> Request {
         Request {
             is_signed: false,
             is_flooded,
             items,
             symbol_counts,
-            hop_key_epoch: record_ids.as_ref().map_or(0, |ids| ids.len() as u32),
-            certificates: record_ids.as_ref().map(|ids| RecordFilter::new(ids, 6)),
-            records: record_ids.map(|ids| RecordFilter::new(&ids, 5)),
-            certificate_bounds: heads.keys().copied().collect(),
-            heads: Vec::from_iter(heads),
             ..Request::default()
         }
     }
 }
 
 prop_compose! {
-    fn generate_tips()(
+    fn generate_fingerprints()(
         salt: u32,
-        tips in btree_map(generate_unit(), (0..4u16, 0..SLOT, any::<[u8; 16]>()), 0..30),
-    ) -> Tips {
-        let tips = tips.into_iter().map(|(unit, (epoch, slot, hash))| {
-            (KeyId { unit, epoch }, slot, Tips::compute_fingerprint(salt, &hash, 0))
+        digest: [u8; 16],
+        runs in vec((generate_unit(), 0..4u16, 16..SLOT, 0..16u64, 0..4096u16), 0..30),
+    ) -> Fingerprints {
+        let to_fingerprint = |&(unit, epoch, last_slot, slot_difference, fingerprint)| {
+            let (key, first_slot) = (KeyId { unit, epoch }, last_slot - slot_difference);
+            (RunSpan { key, last_slot, first_slot }, fingerprint)
+        };
+        let groups = runs.chunks(7).map(|runs| FingerprintGroup {
+            fingerprints: runs.iter().map(to_fingerprint).collect(),
+            digest,
         });
-        Tips { salt, tips: tips.collect() }
+        Fingerprints { salt, groups: groups.collect() }
     }
 }
 
@@ -165,10 +165,6 @@ fn sign_bundle(slot: Slot) -> Bundle {
     Bundle::new(slot, vec![run], seal).unwrap()
 }
 
-fn decode_poll(frame: &[u8]) -> Option<Poll> {
-    Poll::decode(Stamp::decode(frame.get(HEADER_BYTES..)?)?.1, SLOT)
-}
-
 fn decode_broadcast(frame: &[u8]) -> Option<(Broadcast<'_>, ReceiverTags<'_>)> {
     let (message, _) = frame.split_last_chunk::<SIGNATURE_BYTES>()?;
     let (stamp, body) = Stamp::decode(message.get(HEADER_BYTES..)?)?;
@@ -179,9 +175,8 @@ fn decode_broadcast(frame: &[u8]) -> Option<(Broadcast<'_>, ReceiverTags<'_>)> {
 fn run_every_parser(bytes: &[u8]) {
     Header::decode(bytes);
     Item::decode(bytes);
-    Tips::decode(bytes);
-    Coverage::decode(bytes);
-    decode_poll(bytes);
+    Fingerprints::decode(bytes);
+    Inventory::decode(bytes);
     Broadcast::decode_unsigned(STAMP, &[&[u8::MAX], bytes].concat(), NOW_MS, SLOT);
     if let Some((_, tags)) = decode_broadcast(bytes) {
         (0..3000).for_each(|unit| _ = tags.get_tag(UnitId(unit)));
@@ -190,10 +185,7 @@ fn run_every_parser(bytes: &[u8]) {
         uplink.find_tag(&OTHER_KEY);
         uplink.read_bundle(IDENTITIES[0].certificate.clone());
     }
-    let request = Envelope::decode(bytes, NOW_MS).and_then(|envelope| envelope.read_request(SLOT));
-    if let Some(filter) = request.and_then(|request| request.records) {
-        filter.is_missing(1);
-    }
+    Envelope::decode(bytes, NOW_MS).and_then(|envelope| envelope.read_request(SLOT));
 }
 
 fn flip_bit(bytes: &[u8], bit: Index) -> Vec<u8> {
@@ -212,8 +204,9 @@ proptest! {
         key_count in 1..=KEYS.len(),
     ) {
         let bundle = sign_bundle(slot);
-        let frame = Uplink::encode(&bundle, is_flooded, &KEYS[..key_count]);
+        let frame = Uplink::encode(&bundle, is_flooded, Some((NOW_MS - 40) as u16), &KEYS[..key_count]);
         let uplink = Uplink::decode(&frame, SLOT).unwrap();
+        prop_assert_eq!(uplink.measure_round_trip_ms(NOW_MS), Some(40));
         prop_assert_eq!(uplink.is_flooded, is_flooded);
         prop_assert_eq!(uplink.read_bundle(IDENTITIES[0].certificate.clone()), Some(bundle));
         for (index, key) in KEYS.iter().enumerate() {
@@ -223,7 +216,7 @@ proptest! {
 
     #[test]
     fn altered_or_late_uplink_has_no_valid_tag(bit: Index) {
-        let frame = Uplink::encode(&sign_bundle(SLOT), false, &KEYS[..1]);
+        let frame = Uplink::encode(&sign_bundle(SLOT), false, None, &KEYS[..1]);
         let find_tag = |frame, slot| Uplink::decode(frame, slot)?.find_tag(&KEYS[0]);
         let altered = flip_bit(&frame, bit);
         prop_assert_eq!(find_tag(&altered, SLOT), None);
@@ -239,12 +232,6 @@ proptest! {
         prop_assert_eq!(decode_acknowledgement(&body[1..]), None);
     }
 
-    #[test]
-    fn poll_round_trips(poll in generate_poll(), sender in generate_unit()) {
-        let frame = poll.encode(sender, STAMP);
-        prop_assert_eq!(Header::decode(&frame).unwrap().0.sender, sender);
-        prop_assert_eq!(decode_poll(&frame), Some(poll));
-    }
 
     #[test]
     fn broadcast_round_trips_within_its_estimated_length(
@@ -263,6 +250,8 @@ proptest! {
         // The transmitter fills frames by these estimates, and a radio refuses a longer frame.
         let estimate = OVERHEAD_BYTES
             + encoded_tags.len()
+            + broadcast.receipts.len() * RECEIPT_BYTES
+            + broadcast.polls.iter().map(Poll::measure_length).sum::<usize>()
             + items.iter().map(|item| item.len() + 2).sum::<usize>()
             + broadcast.digest.as_ref().map_or(0, Digest::estimate_length)
             + broadcast.parity.as_ref().map_or(0, |parity| {
@@ -315,16 +304,6 @@ proptest! {
     }
 
     #[test]
-    fn record_filter_misses_no_held_id_and_finds_a_new_id_under_some_salt(
-        ids in vec(any::<u64>(), 0..700),
-        new_id: u64,
-    ) {
-        let filters = Vec::from_iter((0..12).map(|salt| RecordFilter::new(&ids, salt)));
-        prop_assert!(filters.iter().all(|filter| ids.iter().all(|id| !filter.is_missing(*id))));
-        prop_assert!(filters.iter().any(|filter| filter.is_missing(new_id)));
-    }
-
-    #[test]
     fn fragments_fit_and_reassemble(
         is_proof: bool,
         bytes in generate_bytes(5000),
@@ -338,7 +317,7 @@ proptest! {
             prop_assert!(item.len() <= max_length);
             prop_assert_eq!(
                 (fragment.is_proof, fragment.checksum, fragment.index, fragment.count),
-                (is_proof, compute_item_id(&bytes), index as u8, items.len() as u8)
+                (is_proof, compute_record_id(&bytes) as u32, index as u8, items.len() as u8)
             );
             joined.extend_from_slice(fragment.data);
         }
@@ -352,47 +331,56 @@ proptest! {
     }
 
     #[test]
-    fn coverage_round_trips(bounds in vec(btree_set(SLOT..=SLOT + 40, 0..8), 0..30)) {
+    fn inventory_round_trips(
+        bounds in vec(btree_set(SLOT..=SLOT + 40, 0..8), 0..30),
+        margin in 0..30u64,
+        bundles: Option<Vec<Vec<u8>>>,
+    ) {
         let to_intervals = |bounds| {
             let bounds = Vec::from_iter(bounds);
             bounds.chunks_exact(2).map(|pair| pair[0]..pair[1]).collect()
         };
-        let coverage = Coverage {
+        let mut coverage = Coverage {
             slots: SLOT..SLOT + 40,
             intervals: bounds.into_iter().map(to_intervals).collect(),
         };
-        prop_assert_eq!(Coverage::decode(&coverage.encode()), Some(coverage));
+        coverage.round_outward(margin);
+        let bundles = bundles.map(|bundles| BundleList::new(7, bundles.iter().map(Vec::as_slice)));
+        let inventory = Inventory { coverage, bundles };
+        let bytes = inventory.encode();
+        prop_assert_eq!(Inventory::decode(&bytes), Some(inventory));
+        prop_assert!((0..bytes.len()).all(|length| Inventory::decode(&bytes[..length]).is_none()));
     }
 
     #[test]
-    fn notice_round_trips_and_is_bound_to_its_author(tips in generate_tips(), bit: Index) {
-        let item = encode_notice(&IDENTITIES[0], SLOT, NoticeKind::Tips, &tips.encode());
-        let read_tips = |item: &[u8], author: &Identity| match Item::decode(item)? {
+    fn notice_round_trips_and_is_bound_to_its_author(fingerprints in generate_fingerprints(), bit: Index) {
+        let item = encode_notice(&IDENTITIES[0], SLOT, NoticeKind::Fingerprints, &fingerprints.encode());
+        let read_fingerprints = |item: &[u8], author: &Identity| match Item::decode(item)? {
             Item::Notice(notice) if notice.is_signed_by(&author.certificate) => {
-                Some(Tips::decode(notice.content))
+                Some(Fingerprints::decode(notice.content))
             }
             _ => None,
         };
-        prop_assert_eq!(read_tips(&item, &IDENTITIES[0]), Some(Some(tips)));
-        prop_assert_eq!(read_tips(&item, &IDENTITIES[1]), None);
-        prop_assert_eq!(read_tips(&flip_bit(&item, bit), &IDENTITIES[0]), None);
+        prop_assert_eq!(read_fingerprints(&item, &IDENTITIES[0]), Some(Some(fingerprints)));
+        prop_assert_eq!(read_fingerprints(&item, &IDENTITIES[1]), None);
+        prop_assert_eq!(read_fingerprints(&flip_bit(&item, bit), &IDENTITIES[0]), None);
     }
 
     #[test]
     fn no_parser_panics_on_random_damaged_or_truncated_bytes(
         random_bytes in generate_bytes(200),
-        (poll, broadcast) in (generate_poll(), generate_broadcast()),
-        (request, tips) in (generate_request(), generate_tips()),
+        broadcast in generate_broadcast(),
+        (request, fingerprints) in (generate_request(), generate_fingerprints()),
         indexes in vec(any::<Index>(), 20),
     ) {
         let tags = ReceiverTags::encode(&[(UnitId(70), 1), (UnitId(99), 2)]);
         for bytes in [
             random_bytes,
-            Uplink::encode(&sign_bundle(SLOT), false, &KEYS),
-            poll.encode(UnitId(1), STAMP),
+            Uplink::encode(&sign_bundle(SLOT), false, None, &KEYS),
+            broadcast.encode_unsigned(UnitId(1), STAMP),
             broadcast.encode(&IDENTITIES[0], STAMP, &tags),
             request.encode(UnitId(1), UnitId(2), NOW_MS, &KEYS[0]),
-            tips.encode(),
+            fingerprints.encode(),
         ] {
             for index in &indexes {
                 run_every_parser(&flip_bit(&bytes, *index));

@@ -273,7 +273,7 @@ fn head_without_a_shift_replaces_the_same_head_with_one() {
     mesh.run_for(20);
     mesh.start_node(4);
     mesh.run_for(10);
-    assert!(mesh.nodes[4].entries[&3].sequence < entry.sequence);
+    assert_eq!(mesh.nodes[4].entries[&3].age_offset_ms, 3000);
     set_errors(&mut mesh, 0);
     mesh.run_for(25);
     assert_eq!(mesh.nodes[4].entries[&3], entry);
@@ -427,7 +427,7 @@ fn older_update_does_not_replace_a_head_that_was_fetched_before_a_correction() {
     assert_eq!(mesh.nodes[4].entries[&3].hash, last_hash);
 }
 
-/// Known issue: a start during a time that was ahead.
+/// The limit of the time "Unsigned offset".
 #[test]
 #[should_panic(expected = "4 states")]
 fn head_that_was_fetched_before_a_correction_keeps_its_true_age() {
@@ -447,7 +447,7 @@ fn node_that_restarts_before_a_correction_states_true_ages() {
     assert_shows_last_position(&mesh, 0, 200);
 }
 
-/// Known issue: an insider's false time correction. The neighbours send the shift that an insider would.
+/// The limit of the time "Unsigned offset". The neighbours send the offset that an insider would.
 #[test]
 #[should_panic(expected = "4 states")]
 fn neighbour_alone_cannot_overstate_the_age_of_a_silent_unit() {
@@ -513,10 +513,8 @@ fn head_that_was_stored_before_its_slot_replaces_no_corrected_update() {
     heal_after_a_late_correction(true);
 }
 
-/// Known issue: a start during a time that was ahead. Node 4 starts after the signed slot of the head
-/// has come, beside node 2, which is still ahead. The head may then be of the true time.
+/// Node 4 starts after the signed slot of the head has come, beside node 2, which is still ahead. The head may then be of the true time.
 #[test]
-#[should_panic(expected = "0 shows an older position")]
 fn head_that_was_fetched_after_its_slot_replaces_no_corrected_update() {
     let mut mesh = correct_mesh_with_silent_unit(40_000, 12);
     for node in mesh.nodes[2..].iter_mut().step_by(2) {
@@ -596,16 +594,15 @@ fn update_between_two_times_that_were_ahead_yields_to_a_later_one() {
     assert_shows_last_position(&mesh, 1, 500);
 }
 
-/// Known issue: a unit that fell silent under a time that was behind.
+/// The limit of the time "Time that was behind".
 #[test]
 #[should_panic(expected = "0 states")]
 fn last_position_from_a_time_that_was_behind_keeps_its_true_age() {
     return_after_a_unit_fell_silent(0, -300_000).assert_age_is_true(0, 3, 500);
 }
 
-/// Known issue: a unit that fell silent under a time that was behind. Node 2 is off meanwhile.
+/// Node 2 is off meanwhile.
 #[test]
-#[should_panic(expected = "2 shows an older position")]
 fn last_position_from_a_time_that_was_behind_reaches_a_holder_of_an_earlier_one() {
     let mut mesh = Mesh::start(4, |_| {});
     mesh.kill_node(2);
@@ -649,9 +646,8 @@ fn missed_update_from_a_time_that_was_behind_arrives_after_the_return() {
     }
 }
 
-/// Known issue: a unit that fell silent under a time that was behind. The error outlasts its step.
+/// The error outlasts its step.
 #[test]
-#[should_panic(expected = "0 shows an older position")]
 fn last_position_from_a_time_that_was_behind_outlasts_a_late_return() {
     let mut mesh = Mesh::start(4, |_| {});
     set_errors(&mut mesh, -60_000);
@@ -663,4 +659,51 @@ fn last_position_from_a_time_that_was_behind_outlasts_a_late_return() {
     mesh.run_for(25);
     let is_kept = mesh.nodes[0].entries[&3].hash == hash;
     assert!(is_kept, "0 shows an older position");
+}
+
+/// Its runs then name no used slot, as an owner's do after a thief has named any.
+#[test]
+fn unit_that_loses_its_disk_around_a_correction_stays_live() {
+    for is_corrected_first in [false, true] {
+        let mut mesh = Mesh::start(4, |nodes| {
+            (nodes.iter_mut()).for_each(|node| node.receiver_error_ms = HOUR_MS);
+        });
+        set_errors(&mut mesh, 0);
+        if !is_corrected_first {
+            mesh.kill_node(3);
+        }
+        mesh.run_for(15);
+        mesh.nodes[3].files.clear();
+        mesh.start_node(3);
+        mesh.run_for(10);
+        mesh.check_for(10, |mesh| {
+            mesh.assert_live(&[0, 1, 2, 3], 3000);
+            mesh.assert_age_is_true(0, 3, 0);
+        });
+    }
+}
+
+#[test]
+fn correction_changes_no_entry() {
+    let mut mesh = correct_mesh_with_silent_unit(18_000, 12);
+    let expected = firemesh_types::PictureEntry {
+        age_offset_ms: 18_000,
+        ..mesh.nodes[0].entries[&3]
+    };
+    mesh.run_for(20);
+    assert_eq!(mesh.nodes[0].entries[&3], expected);
+}
+
+/// The unit is silent in the slots that it has signed, and a recording of them looks new.
+#[test]
+fn recording_of_a_time_that_was_ahead_is_not_shown_when_its_slots_come() {
+    let mut mesh = Mesh::start(4, |nodes| {
+        (nodes.iter_mut()).for_each(|node| node.receiver_error_ms = 40_000);
+    });
+    set_errors(&mut mesh, 0);
+    mesh.run_for(25);
+    mesh.check_for(25, |mesh| {
+        mesh.replay_frames(0, &[1, 2, 3], 40_000);
+        (1..4).for_each(|origin| mesh.assert_age_is_true(0, origin, 200));
+    });
 }

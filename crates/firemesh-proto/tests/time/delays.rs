@@ -163,7 +163,7 @@ fn late_source_that_has_set_the_wall_clock_hears_its_only_peer() {
     }
 }
 
-/// Known issue: a single neighbour that is ahead.
+/// The limit of the time "Shared delay".
 #[test]
 #[should_panic(expected = "the node follows its neighbour")]
 fn one_neighbour_does_not_outvote_the_receiver_and_the_wall_clock() {
@@ -225,9 +225,8 @@ fn first_fix_of_a_2_s_receiver_lasts_until_its_second() {
     assert!(has_had_fix);
 }
 
-/// Known issue: two late receivers. They see what two prompt ones see of a unit that is ahead.
+/// They see what two prompt ones see of a unit that is ahead.
 #[test]
-#[should_panic(expected = "1 states")]
 fn two_adjacent_late_sources_lower_no_age() {
     // With one of the delays, the order of the first frames can happen to correct node 1.
     for delay_ms in [900, 700, 1100] {
@@ -258,4 +257,15 @@ fn buffered_frames_do_not_set_back_a_listener_that_was_paused() {
     mesh.nodes[0].partition = 0;
     mesh.check_for(3, |mesh| assert_eq!(mesh.nodes[0].entries[&5], entry));
     mesh.check_for(10, |mesh| assert!(mesh.get_true_age_ms(0, 1) < Some(3000)));
+}
+
+#[test]
+fn frames_that_wait_for_the_air_undo_no_lasting_correction() {
+    let mut mesh = Mesh::start(4, |nodes| nodes[0].receiver_delay_ms = 450);
+    mesh.run_for(50);
+    mesh.nodes[0].partition = 1;
+    mesh.check_for(10, |mesh| {
+        mesh.replay_frames(0, &[1, 2, 3], 600);
+        assert!(mesh.get_clock_error_ms(0).abs() < 50);
+    });
 }

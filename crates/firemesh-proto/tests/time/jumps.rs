@@ -55,10 +55,12 @@ fn node_that_starts_behind_its_peers_without_a_counter_signs_nothing() {
         mesh.nodes[0].receiver_error_ms,
         mesh.nodes[0].wall_clock_error_ms,
     ) = (-25_000, -25_000);
-    let start_ms = mesh.now_ms;
+    // The frames of this instant are from before the kill.
+    let start_ms = mesh.now_ms + 1;
     mesh.start_node(0);
     mesh.run_for(15);
     assert!(!mesh.list_signers(start_ms).contains(&0));
+    assert_eq!(mesh.nodes[0].repeated_slot_count, 0);
     mesh.nodes[0].receiver_error_ms = 0;
     mesh.run_for(9);
     mesh.check_for(5, |mesh| mesh.assert_live(&[0, 1, 2, 3], 3000));
@@ -228,7 +230,7 @@ fn node_that_signed_slots_twice_while_isolated_is_not_marked() {
     }
 }
 
-/// Known issue: a wrong time at a node that hears no peer.
+/// The limit of the time "No witness".
 #[test]
 #[should_panic(expected = "a slot is signed twice")]
 fn isolated_node_that_starts_behind_without_a_counter_signs_no_slot_twice() {
@@ -244,7 +246,7 @@ fn isolated_node_that_starts_behind_without_a_counter_signs_no_slot_twice() {
     assert!(!is_repeated, "a slot is signed twice");
 }
 
-/// Known issue: a wrong time at a node that hears no peer.
+/// The limit of the time "No witness".
 #[test]
 #[should_panic(expected = "the node is silent")]
 fn isolated_node_that_started_ahead_is_not_silent_later() {

@@ -14,9 +14,7 @@ fn one_receiver_that_is_ahead_understates_no_age() {
     });
 }
 
-/// Known issue "A prompt unit among late ones".
 #[test]
-#[should_panic(expected = "1 shows 0")]
 fn late_majority_that_has_set_its_wall_clocks_accepts_a_prompt_peer() {
     let mut mesh = Mesh::start(5, |nodes| {
         (nodes.iter_mut()).for_each(|node| node.wall_clock_error_ms = -LEAD_MS);

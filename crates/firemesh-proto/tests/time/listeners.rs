@@ -1,8 +1,8 @@
 //! Nodes without GNSS time.
 
 use firemesh_proto::StateFile;
-use firemesh_types::UnitId;
 use firemesh_types::UnitKind::{Crew, Drone};
+use firemesh_types::{TimeOrigin, UnitId};
 
 use crate::mesh::{HOUR_MS, Mesh};
 
@@ -82,9 +82,7 @@ fn first_fix_beside_a_lone_unit_is_shown_within_a_second() {
     assert!(mesh.get_true_age_ms(1, 0).is_some());
 }
 
-/// The known issue "A start on gpsd".
 #[test]
-#[should_panic(expected = "the first update is late")]
 fn unit_on_gpsd_keeps_the_deadline_from_3_s_after_its_start() {
     // Each start has other fallback windows.
     for start_s in 0..16 {
@@ -205,4 +203,37 @@ fn unit_whose_receiver_gives_no_time_is_known_across_the_mesh_and_a_listener_is_
     mesh.nodes[0].has_gnss = true;
     mesh.run_for(8);
     assert!((0..7).all(|observer| mesh.get_status(observer).no_time_ages_ms.is_empty()));
+}
+
+#[test]
+fn listeners_show_true_ages_up_to_eight_hops_from_a_receiver() {
+    let mut mesh = Mesh::new(&[Crew; 10], 500);
+    mesh.is_chain = true;
+    for node in &mut mesh.nodes[1..] {
+        (node.has_gnss, node.wall_clock_error_ms) = (false, -HOUR_MS);
+    }
+    mesh.start_nodes();
+    mesh.run_for(80);
+    for observer in 1..=8 {
+        let bound = mesh.nodes[observer].time_bound.expect("an answer has come");
+        assert_eq!(bound.origin, TimeOrigin::Neighbours);
+        mesh.assert_age_is_true(observer, 0, 200);
+        assert!(
+            mesh.get_max_age_ms(observer, 0) >= Some(mesh.get_true_age_ms(observer, 0).unwrap())
+        );
+    }
+    assert_eq!(mesh.nodes[9].time_base, None);
+}
+
+#[test]
+fn replays_alone_give_a_listener_no_age() {
+    let mut mesh = Mesh::new(&[Crew; 4], 500);
+    (1..4).for_each(|index| mesh.start_node(index));
+    mesh.run_for(30);
+    (1..4).for_each(|index| mesh.kill_node(index));
+    (mesh.nodes[0].has_gnss, mesh.nodes[0].wall_clock_error_ms) = (false, -25_000);
+    mesh.start_node(0);
+    mesh.check_for(20, |mesh| mesh.replay_frames(0, &[1, 2, 3], 25_000));
+    assert!(mesh.nodes[0].entries.contains_key(&1));
+    assert_eq!(mesh.nodes[0].time_base, None);
 }

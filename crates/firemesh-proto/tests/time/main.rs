@@ -8,6 +8,7 @@ mod leads;
 mod listeners;
 mod mesh;
 mod outvoted;
+mod properties;
 mod random_faults;
 mod restarts;
 mod slow_disk;

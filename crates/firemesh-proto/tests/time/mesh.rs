@@ -9,7 +9,7 @@ use firemesh_log::{Authority, Identity, Roster, enable_simulation_cache};
 use firemesh_proto::{Boot, Input, Output, Protocol, RotatingNode, StateFile, StoredState};
 use firemesh_types::{
     FeedEvent, GnssEpoch, GnssFix, LinkId, Monotonic, PictureEntry, ProtocolStatus, RadioProfile,
-    TimeBase, UnitId, UnitKind, UnixMs,
+    Slot, TimeBase, TimeBound, UnitId, UnitKind, UnixMs,
 };
 
 pub const HOUR_MS: i64 = 3_600_000;
@@ -49,9 +49,13 @@ pub struct Node {
     /// `Some` if the node stores each unit's last shown entry, as the daemon does.
     pub picture_file: Option<BTreeMap<usize, PictureEntry>>,
     pub time_base: Option<TimeBase>,
+    pub time_bound: Option<TimeBound>,
     pub marked_units: BTreeSet<usize>,
     /// The unit whose key has two devices.
     forked_unit: Option<usize>,
+    /// Of all boots.
+    made_slots: BTreeSet<Slot>,
+    pub repeated_slot_count: usize,
     longitude_deg: f64,
     identity: Arc<Identity>,
     protocol: Option<RotatingNode>,
@@ -77,8 +81,11 @@ impl Mesh {
             entries: BTreeMap::new(),
             picture_file: None,
             time_base: None,
+            time_bound: None,
             marked_units: BTreeSet::new(),
             forked_unit: None,
+            made_slots: BTreeSet::new(),
+            repeated_slot_count: 0,
             longitude_deg: -120.0,
             identity: Arc::new(
                 (authority.enroll(&format!("Unit {index}"), kind, &[index + 2; 32])).unwrap(),
@@ -146,6 +153,7 @@ impl Mesh {
             stored: StoredState {
                 counter: read_file(StateFile::Counter),
                 heads: read_file(StateFile::Heads),
+                messages: read_file(StateFile::Messages),
                 history_segments: history_segments.collect(),
                 picture: (node.picture_file.iter().flatten())
                     .map(|(_, entry)| *entry)
@@ -155,12 +163,12 @@ impl Mesh {
         };
         node.protocol = Some(RotatingNode::new(&boot));
         node.feed_host_clock(now);
-        (node.entries, node.time_base) = Default::default();
+        (node.entries, node.time_base, node.time_bound) = Default::default();
     }
 
     pub fn start_position_source(&mut self, index: usize) {
         let now = self.get_now();
-        self.nodes[index].handle_input(now, Input::PositionSourceStarted);
+        self.nodes[index].handle_input(now, Input::PositionSourceStarted { max_delay: None });
     }
 
     pub fn kill_node(&mut self, index: usize) {
@@ -204,15 +212,28 @@ impl Mesh {
         Some(self.now_ms - i64::from(fix.latitude - START_LATITUDE) * 1000)
     }
 
+    /// Returns the `age_ms` that the API would serve.
+    pub fn get_stated_age_ms(&self, observer: usize, origin: usize) -> Option<i64> {
+        let node = &self.nodes[observer];
+        let entry = node.entries.get(&origin)?;
+        let now_ms = node.time_base?.to_unix_ms(self.get_now());
+        Some(now_ms - entry.report.fix?.time_ms + entry.age_offset_ms as i64)
+    }
+
+    /// Returns the `age_max_ms` that the API would serve.
+    pub fn get_max_age_ms(&self, observer: usize, origin: usize) -> Option<i64> {
+        let node = &self.nodes[observer];
+        let uncertainty_ms = node.time_bound?.compute_uncertainty_ms(node.time_base?);
+        Some(self.get_stated_age_ms(observer, origin)? + uncertainty_ms as i64)
+    }
+
     /// Asserts that `observer` states the age of its entry for `origin` within `tolerance_ms`.
     #[track_caller]
     pub fn assert_age_is_true(&self, observer: usize, origin: usize, tolerance_ms: i64) {
         let Some(true_age_ms) = self.get_true_age_ms(observer, origin) else {
             return;
         };
-        let node = &self.nodes[observer];
-        let age_ms = node.time_base.unwrap().to_unix_ms(self.get_now())
-            - node.entries[&origin].report.fix.unwrap().time_ms;
+        let age_ms = self.get_stated_age_ms(observer, origin).unwrap();
         assert!(
             (age_ms - true_age_ms).abs() <= tolerance_ms,
             "at {} ms, {observer} states {age_ms} ms for {origin}, and not {true_age_ms}",
@@ -339,7 +360,19 @@ impl Node {
                     self.handle_input(now, Input::Verified { job_id, verdicts });
                 }
                 Output::Feed(FeedEvent::Shown(entry) | FeedEvent::Restored(entry)) => {
-                    self.entries.insert(entry.key.unit.to_index(), entry);
+                    let age_offset_ms = (self.entries.get(&entry.key.unit.to_index()))
+                        .map_or(0, |before| before.age_offset_ms);
+                    let entry = PictureEntry {
+                        age_offset_ms: 0,
+                        ..entry
+                    };
+                    (self.entries).insert(
+                        entry.key.unit.to_index(),
+                        PictureEntry {
+                            age_offset_ms,
+                            ..entry
+                        },
+                    );
                     if let Some(file) = &mut self.picture_file
                         && (!entry.is_from_before_restart
                             || (file.get(&entry.key.unit.to_index()))
@@ -348,6 +381,16 @@ impl Node {
                         file.insert(entry.key.unit.to_index(), entry);
                     }
                 }
+                Output::Feed(FeedEvent::AgeOffsetSet { unit, offset_ms }) => {
+                    self.entries
+                        .get_mut(&unit.to_index())
+                        .unwrap()
+                        .age_offset_ms = offset_ms;
+                }
+                Output::Feed(FeedEvent::Made { sequence, .. }) => {
+                    self.repeated_slot_count += usize::from(!self.made_slots.insert(sequence));
+                }
+                Output::Feed(FeedEvent::TimeBoundSet(bound)) => self.time_bound = Some(bound),
                 Output::Feed(FeedEvent::TimeSet(time_base)) => self.time_base = Some(time_base),
                 Output::Feed(FeedEvent::KeyMarked(key)) => {
                     let unit = key.unit.to_index();

@@ -60,7 +60,7 @@ fn minority_with_the_time_of_the_wall_clocks_stops_no_node() {
     mesh.check_for(40, |mesh| mesh.assert_live(&UNITS[..3], 3000));
 }
 
-/// Known issue "Two nodes with one future time at a common start".
+/// The limit of the time "No witness".
 #[test]
 #[should_panic(expected = "the pair has signed future slots")]
 fn two_nodes_that_are_ahead_at_a_common_start_sign_nothing() {
@@ -154,7 +154,7 @@ fn majority_without_clock_batteries_is_not_stopped_by_a_wrong_pair() {
     }
 }
 
-/// Known issue "Two nodes with one future time at a common start".
+/// The limit of the time "No witness".
 #[test]
 #[should_panic(expected = "the pair goes on signing")]
 fn two_nodes_whose_wall_clocks_are_ahead_too_stop_signing() {
@@ -223,9 +223,7 @@ fn frames_that_wait_2_s_for_the_air_outvote_no_pair_with_slow_wall_clocks() {
     });
 }
 
-/// Known issue "Two receivers that are a second ahead".
 #[test]
-#[should_panic(expected = "6 states")]
 fn two_nodes_that_are_1_s_ahead_understate_no_age() {
     join_with_wrong_time(2, 1000, 0).check_for(20, |mesh| mesh.assert_age_is_true(6, 0, 200));
 }
@@ -286,23 +284,21 @@ fn late_majority_on_a_radio_with_latency_stops_no_correct_pair() {
     }
 }
 
-/// Known issue "A wrong majority beside nodes without clock batteries".
+/// The limit of the time "Wrong majority".
 #[test]
 #[should_panic(expected = "the correct pair stops signing")]
 fn three_cold_receivers_stop_no_correct_pair_without_clock_batteries() {
     assert_correct_pair_signs(2000, 0, 20);
 }
 
-/// Known issue "A wrong majority beside nodes without clock batteries".
+/// The limit of the time "Wrong majority".
 #[test]
 #[should_panic(expected = "the correct pair stops signing")]
 fn three_receivers_that_are_1700_ms_behind_stop_no_correct_pair() {
     assert_correct_pair_signs(-1700, 0, 20);
 }
 
-/// The known issue "A pair that is ahead on a radio with latency".
 #[test]
-#[should_panic(expected = "the pair reports no conflict")]
 fn pair_that_is_1700_ms_ahead_on_a_radio_with_latency_reports_the_conflict() {
     let mut mesh = Mesh::new(&[UnitKind::Crew; 5], 500);
     for node in &mut mesh.nodes[..2] {

@@ -9,7 +9,7 @@ use firemesh_types::UnitKind::Crew;
 use crate::corrections::set_errors;
 use crate::mesh::{HOUR_MS, Mesh};
 
-/// One slot, to which a shift is rounded up.
+/// One slot, to which a passed-on age offset is rounded up.
 const TOLERANCE_MS: i64 = 500;
 
 /// Nodes 0 to 2 have run for 20 s, and unit 3 has been silent for 8 s. Node 4 has not started.
@@ -211,14 +211,14 @@ fn neighbours_correct_the_ages_after_a_wall_clock_was_set_during_a_power_cycle()
     set_wall_clock_during_power_cycle(true);
 }
 
-/// Known issue: a power cycle and a change of time.
+/// The limit of the time "Power cycle".
 #[test]
 #[should_panic(expected = "0 states")]
 fn wall_clock_that_is_set_during_a_power_cycle_changes_no_age() {
     set_wall_clock_during_power_cycle(false);
 }
 
-/// Known issue: a power cycle and a change of time.
+/// The limit of the time "Power cycle".
 #[test]
 #[should_panic(expected = "0 states")]
 fn node_without_a_clock_battery_states_true_ages_after_a_correction() {
@@ -257,9 +257,7 @@ fn segments_are_marked_at_a_step_back_and_a_return_undoes_the_marks() {
     }
 }
 
-/// Known issue "History after a time that was behind".
 #[test]
-#[should_panic(expected = "true history stays marked")]
 fn return_after_two_steps_back_undoes_the_marks_of_the_first() {
     let mut mesh = start_mesh(0, 0);
     let mut step_to = |error_ms| {
@@ -398,9 +396,7 @@ fn stored_head_does_not_replace_a_corrected_update_while_the_wall_clock_is_ahead
     }
 }
 
-/// Known issue: a false shift and an older position.
 #[test]
-#[should_panic(expected = "an older position has replaced the last one")]
 fn last_position_outlasts_a_wall_clock_that_is_set_during_a_power_cycle() {
     let mut mesh = Mesh::new(&[Crew; 3], 500);
     (mesh.nodes.iter_mut()).for_each(|node| node.picture_file = Some(BTreeMap::new()));
@@ -441,9 +437,7 @@ fn fetched_head_does_not_replace_a_corrected_update() {
     assert_eq!(mesh.nodes[1].entries[&3].hash, hash);
 }
 
-/// Known issue: a system clock that contradicts a correction.
 #[test]
-#[should_panic(expected = "the listener has no entry")]
 fn stored_head_reaches_a_listener_while_the_wall_clock_is_ahead() {
     let mut mesh = start_mesh(40_000, 40_000);
     stop_nodes(&mut mesh, 60, true);
@@ -473,7 +467,7 @@ fn end_step_back_during_a_power_cycle(power_cycle_count: usize) -> Mesh {
     mesh
 }
 
-/// Known issue: a power cycle and a change of time.
+/// The limit of the time "Power cycle".
 #[test]
 #[should_panic(expected = "0 states")]
 fn step_back_that_ends_during_a_power_cycle_changes_no_age() {

@@ -30,8 +30,15 @@ impl Replica {
         let slot = (self.clock.get_time(now))
             .filter(|_| self.clock.get_time_source() != TimeSource::WallClock)
             .map_or(0, |time| time.slot);
-        if self.clock.has_gnss_time() {
-            for key in self.directory.set_slot(slot) {
+        // Lying neighbours alone must not bring a replaced key back.
+        let key_slot = match self.clock.has_gnss_time() {
+            true => Some(slot),
+            false => {
+                (self.clock.get_latest_known_ms(now)).map(|ms| self.get_incident().to_slot(ms))
+            }
+        };
+        if let Some(key_slot) = key_slot {
+            for key in self.directory.set_slot(key_slot) {
                 self.replace_key(now, key, outputs);
             }
         }

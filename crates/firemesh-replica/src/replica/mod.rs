@@ -1,26 +1,32 @@
 //! A protocol moves bundles and records. The replica judges, stores and shows them.
 
 mod key_changes;
+mod message_handling;
 mod record_handling;
 mod record_store;
 mod retired_key_reports;
+mod run_extensions;
 mod runs;
+mod stored_heads;
 mod summaries;
 mod time_events;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_clock::{BOOT_TIME_MARGIN, Clock, ClockBoot, Time, TimeRecord, TimeSource};
+use firemesh_clock::{AgeOffset, BOOT_TIME_MARGIN, Clock, ClockBoot, Time, TimeRecord, TimeSource};
 use firemesh_log::{Certificate, Identity, Incident, Proof, Record, Roster, ScheduledHopKey};
 use firemesh_sync::RecordSpread;
-use firemesh_sync::records::{RecordKind, RecordSet};
-use firemesh_types::{KeyId, Monotonic, SigningState, UnixMs};
+use firemesh_sync::records::RecordSet;
+use firemesh_types::{KeyId, Monotonic, SigningState, Slot, TimeBase, TimeBound, UnixMs};
 use rand::Rng;
 
+use self::message_handling::Messages;
 pub use self::record_handling::RecordError;
 use self::record_store::RecordStore;
+use self::stored_heads::StoredHeads;
 use crate::directory::Directory;
 use crate::history::History;
 use crate::hop_keyring::HopKeyring;
@@ -44,8 +50,15 @@ pub struct ReplicaBoot<'a> {
 
 pub struct Replica {
     pub identity: Arc<Identity>,
-    /// Change it only through the replica, which applies its events to the picture.
+    /// `update_time` applies what it has observed.
     pub clock: Clock,
+    published_interval: Option<(TimeBase, TimeBound)>,
+    /// The jumps that have changed the age offsets. One that was read before a jump is wrong after it.
+    pub jump_count: u64,
+    /// As in [`TimeRecord`].
+    steps_back: Vec<(Slot, AgeOffset)>,
+    /// The slots through which this boot has run between its jumps. The last range is still open.
+    passed_slots: Vec<Range<Slot>>,
     pub own_log: OwnLog,
     pub directory: Directory,
     /// For each key id that the authority has certified twice, the certificate that is not in the directory.
@@ -56,28 +69,32 @@ pub struct Replica {
     pub ledger: Ledger,
     pub history: History,
     hop_keyring: HopKeyring,
-    has_heads_store_failed: bool,
+    stored_heads: StoredHeads,
     is_own_certificate_new: bool,
     /// New keys whose first slot has not begun, or else the keys that they replaced.
     standby_identity: Option<Arc<Identity>>,
     /// The id of each revocation and rotation, by the newest key that it retires.
     retiring_ids: BTreeMap<KeyId, u64>,
     record_store: RecordStore,
+    messages: Messages,
     /// What happened in calls that have no output list.
     deferred_outputs: Vec<Output>,
 }
 
 impl Replica {
+    /// Call it when the stride has changed, which tells when a unit is silent.
+    pub fn set_timing(&mut self, timing: Timing) {
+        self.history.timing = timing;
+    }
+
     /// `rng` must be secret. It weights the checks of the stored proofs.
-    pub fn new(boot: &ReplicaBoot, rng: &mut impl Rng) -> Self {
+    pub fn new(boot: &ReplicaBoot, rng: &mut (impl Rng + Clone)) -> Self {
         let (incident, stored) = (&boot.identity.incident, boot.stored);
         let history_ms = (stored.history_segments.iter().max())
             .map_or(0, |slot| incident.to_start_ms(*slot))
             .min(MAX_HISTORY_MS);
-        let time_record = TimeRecord::split_file(&stored.heads).0;
-        let moved_entries = (time_record.iter()).flat_map(|record| &record.moved_entries);
-        let moved_slots =
-            BTreeMap::from_iter(moved_entries.map(|&(unit, hash, slot)| ((unit, hash), slot)));
+        let (time_record, heads) =
+            TimeRecord::split_file(&stored.heads, &stored.picture, incident.slot_ms);
         let mut replica = Self {
             identity: boot.identity.clone(),
             clock: Clock::new(ClockBoot {
@@ -86,10 +103,10 @@ impl Replica {
                 now: boot.now,
                 wall_clock_ms: boot.wall_clock_ms,
                 history_ms,
-                time_record,
+                time_record: time_record.clone(),
             }),
             own_log: OwnLog::new(boot.identity.clone(), &stored.counter),
-            directory: Directory::default(),
+            directory: Directory::new(boot.identity.certificate.net.clone()),
             refused_certificates: BTreeMap::new(),
             records: RecordSet::default(),
             spread: RecordSpread::default(),
@@ -97,11 +114,16 @@ impl Replica {
             ledger: Ledger::default(),
             history: History::new(Timing::new(incident), &stored.history_segments),
             hop_keyring: HopKeyring::default(),
-            has_heads_store_failed: false,
+            stored_heads: StoredHeads::default(),
+            published_interval: None,
+            jump_count: 0,
+            steps_back: Vec::new(),
+            passed_slots: Vec::new(),
             is_own_certificate_new: false,
             standby_identity: None,
             retiring_ids: BTreeMap::new(),
             record_store: RecordStore::default(),
+            messages: Messages::new(rng.clone().random()),
             deferred_outputs: Vec::new(),
         };
         let mut outputs = Vec::new();
@@ -112,8 +134,9 @@ impl Replica {
             .get_certificate(replica.get_own_key())
             .is_none();
         for record in decode_records(&stored.records) {
-            let is_proof = record.kind == RecordKind::Proof;
-            let _ = replica.add_held_record(boot.now, is_proof, &record.bytes, rng, &mut outputs);
+            let is_proof = record.is_proof();
+            let _ =
+                replica.add_held_record(boot.now, None, is_proof, record.bytes, rng, &mut outputs);
         }
         replica.record_store.cancel_store();
         // A roster has the perimeter that was signed last, which the operator may have discarded.
@@ -123,12 +146,11 @@ impl Replica {
         }
         replica.insert_identity_records(boot.now, &mut outputs);
         replica.show_boot_flags(&mut outputs);
+        replica.load_messages(boot.now, &stored.messages, &mut outputs);
+        replica.load_stored_heads(time_record, heads);
         for entry in &stored.picture {
             let trust = replica.directory.get_known_trust(entry.key);
-            let slot = moved_slots.get(&(entry.key.unit, entry.hash));
-            let shift = slot.map_or(0, |slot| entry.sequence.saturating_sub(*slot));
-            let slot_ms = incident.slot_ms;
-            (replica.picture).restore_stored_entry(*entry, trust, shift, slot_ms, &mut outputs);
+            replica.picture.restore_entry(*entry, trust, &mut outputs);
         }
         replica.spread.new_records.clear();
         replica.deferred_outputs = outputs;
@@ -163,20 +185,17 @@ impl Replica {
         match file {
             StateFile::Counter => self.own_log.confirm_reservation(is_durable),
             StateFile::Records => self.record_store.handle_reply(now, is_durable),
-            StateFile::Heads => self.has_heads_store_failed = !is_durable,
+            StateFile::Messages => self.messages.handle_store_result(now, is_durable),
+            StateFile::Heads => self.stored_heads.has_store_failed = !is_durable,
             _ => {}
         }
-    }
-
-    /// Returns whether the last store of the silent heads has failed, once.
-    pub fn take_heads_store_failure(&mut self) -> bool {
-        std::mem::take(&mut self.has_heads_store_failed)
     }
 
     /// Makes scheduled keys effective, saves the records and drops the expired ones.
     pub fn poll_records(&mut self, now: Monotonic, outputs: &mut Vec<Output>) {
         self.apply_key_changes(now, outputs);
         self.store_records(now, outputs);
+        self.poll_messages(now, outputs);
         if self.clock.get_time_source() != TimeSource::WallClock
             && let Some(time) = self.clock.get_time(now)
         {
@@ -186,7 +205,7 @@ impl Replica {
 
     /// Returns `deadline`, or when `poll_records` is due if that is earlier.
     pub fn limit_deadline(&self, deadline: Monotonic) -> Monotonic {
-        self.record_store.limit_deadline(deadline)
+        (self.messages).limit_deadline(self.record_store.limit_deadline(deadline))
     }
 
     /// Makes the node's own update. Without `may_send_positions` it is not signed. Returns when to call it again.
@@ -197,31 +216,27 @@ impl Replica {
         may_send_positions: bool,
         outputs: &mut Vec<Output>,
     ) -> UnixMs {
-        self.resume_stored_time(time.now, is_hop_key_unchecked, outputs);
-        self.clock.refresh_age_base(time.now);
-        self.apply_clock_events(outputs);
-        self.own_log.is_withheld = !may_send_positions || self.clock.is_outvoted(time.now);
-        if !self.clock.has_gnss_time() {
+        self.own_log.is_withheld = !may_send_positions || self.clock.is_outvoted();
+        let Some((_, boot_margin)) = self.get_signing_time(time.now) else {
             return UnixMs::MAX;
-        }
-        let is_time_doubted = self.clock.is_time_doubted(time.now, is_hop_key_unchecked);
-        self.advance_own_log(time, is_time_doubted, outputs)
+        };
+        let is_time_doubted = self.clock.is_time_doubted(is_hop_key_unchecked);
+        self.advance_own_log(time, is_time_doubted, boot_margin, outputs)
     }
 
     pub fn get_signing_state(&self, now: Monotonic, is_hop_key_unchecked: bool) -> SigningState {
-        let signing = match self.clock.get_gnss_time_base() {
+        let signing = match self.get_signing_time(now) {
             _ if !self.directory.is_current(self.get_own_key()) => SigningState::KeyRetired,
-            Some(time_base) => self
+            _ if !self.identity.certificate.kind.is_origin() => return SigningState::Viewer,
+            Some((time_base, _)) => self
                 .own_log
                 .get_signing_state(self.get_incident().to_slot(time_base.to_unix_ms(now))),
             None => SigningState::WaitingForTime,
         };
         match signing {
             SigningState::KeyRetired | SigningState::StorageFailed => signing,
-            _ if self.clock.is_outvoted(now) => SigningState::WaitingForTime,
-            _ if self.clock.is_time_doubted(now, is_hop_key_unchecked) => {
-                SigningState::WaitingForHopKey
-            }
+            _ if self.clock.is_outvoted() => SigningState::WaitingForTime,
+            _ if self.clock.is_time_doubted(is_hop_key_unchecked) => SigningState::WaitingForHopKey,
             SigningState::Signing if self.own_log.is_withheld => SigningState::WaitingForHopKey,
             _ => signing,
         }
@@ -231,11 +246,26 @@ impl Replica {
         self.directory.get_proof(key).map(Proof::export)
     }
 
+    /// Returns the time by which the node signs, and how long after the boot a slot must begin.
+    ///
+    /// Only a repeater with a fixed position signs without a receiver, by its neighbours' answers. An
+    /// earlier boot may have had any time up to their upper bound.
+    fn get_signing_time(&self, now: Monotonic) -> Option<(TimeBase, Duration)> {
+        let (base, bound) = self.clock.get_interval(now)?;
+        if self.clock.has_gnss_time() {
+            (self.identity.certificate.kind.is_origin()).then_some((base, BOOT_TIME_MARGIN))
+        } else {
+            let uncertainty = Duration::from_millis(bound.compute_uncertainty_ms(base));
+            (self.own_log.get_fixed_position()).map(|_| (base, BOOT_TIME_MARGIN + uncertainty))
+        }
+    }
+
     /// Returns when to call it again.
     fn advance_own_log(
         &mut self,
         time: Time,
         is_time_doubted: bool,
+        boot_margin: Duration,
         outputs: &mut Vec<Output>,
     ) -> UnixMs {
         let (key, next_slot_ms) = (
@@ -249,20 +279,22 @@ impl Replica {
         self.own_log.reserve_slots(time.now, time.unix_ms, outputs);
         // An earlier boot may have signed any slot that began before this one, and its disk may be lost.
         let slot_elapsed = Duration::from_millis(time.slot_elapsed_ms as u64);
-        if self.clock.get_uptime(time.now) < slot_elapsed + BOOT_TIME_MARGIN {
+        if self.clock.get_uptime(time.now) < slot_elapsed + boot_margin
+            || !self.clock.has_listened(time.now)
+        {
             return next_slot_ms;
         }
         let due_ms = self.own_log.get_due_time_ms(time.slot);
         if time.unix_ms < due_ms {
             return due_ms;
         }
-        if let Some(update) = self.own_log.make_update(time.slot, outputs) {
+        let take_receipts = || self.messages.take_run_receipts(time.now);
+        if let Some(update) = self.own_log.make_update(time.slot, take_receipts, outputs) {
             let trust = self.get_shown_trust(key);
-            if self.clock.has_unconfirmed_step() {
-                self.picture.show_unconfirmed(key, &update, trust, outputs);
-            } else {
-                (self.picture).show(key, &update, trust, time.unix_ms, outputs);
-            }
+            let max_used_slot = self.own_log.get_max_used_slot(time.slot);
+            let max_slot = self.get_max_entry_slot(time, true);
+            (self.picture).supersede_entry(key, time.slot, max_used_slot, max_slot);
+            (self.picture).show(key, &update, trust, time.unix_ms, outputs);
             // Each unsigned run starts a segment, which is no restart.
             if self.own_log.is_withheld {
                 self.picture.clear_restart_count(key.unit);

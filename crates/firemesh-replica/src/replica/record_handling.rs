@@ -1,11 +1,11 @@
 //! Verifies records and proofs, adds them to the replica and applies them.
 
-use std::sync::Arc;
-
-use firemesh_log::{Proof, ProofError, Record, RecordSnapshot, Roster, Scheme};
-use firemesh_sync::records::{
-    HeldRecord, RecordKind, Version, compute_proof_id, compute_record_id,
+use firemesh_log::{
+    HopKeyChunk, Proof, ProofError, Record, RecordSnapshot, Roster, Scheme, is_certificate,
+    is_message,
 };
+use firemesh_sync::Collection;
+use firemesh_sync::records::{HeldRecord, compute_proof_id, compute_record_id};
 use firemesh_types::{FeedEvent, KeyId, Monotonic, Trust, UnitId};
 use rand::Rng;
 
@@ -25,10 +25,11 @@ pub enum RecordError {
 }
 
 impl Replica {
-    /// Verifies and adds an encoded proof or authority record. A known one costs only a hash.
+    /// Verifies and adds an encoded proof, message or authority record. A known one costs only a hash.
     pub fn add_held_record(
         &mut self,
         now: Monotonic,
+        sender: Option<UnitId>,
         is_proof: bool,
         bytes: &[u8],
         rng: &mut impl Rng,
@@ -36,9 +37,7 @@ impl Replica {
     ) -> Result<(), RecordError> {
         if is_proof {
             let key = Proof::peek_key(bytes).ok_or(RecordError::Invalid)?;
-            self.spread
-                .unshared_proof_ids
-                .remove(&compute_proof_id(key));
+            self.spread.confirm_record(compute_proof_id(key));
             if self.directory.get_proof(key).is_none() {
                 let resolve = |key| self.directory.get_certificate(key).cloned();
                 let proof = Proof::decode(bytes, Scheme::Aggregate, resolve)
@@ -50,6 +49,9 @@ impl Replica {
                 self.insert_proof(now, proof);
             }
         } else if self.records.get(compute_record_id(bytes)).is_none() {
+            if is_message(bytes) {
+                return self.add_received_message(now, sender, bytes, outputs);
+            }
             let record =
                 Record::decode(bytes, self.get_incident()).map_err(|_| RecordError::Invalid)?;
             // Anyone can replay the roster, and spreading it again would only cost airtime.
@@ -60,25 +62,6 @@ impl Replica {
         Ok(())
     }
 
-    /// Holds the bytes of a first certificate from this node's roster, so that they are pushed on.
-    /// Call it when an operator or a neighbour sends it, because other rosters may lack it.
-    pub fn adopt_certificate(&mut self, now: Monotonic, bytes: &[u8]) {
-        if self.records.get(compute_record_id(bytes)).is_none()
-            && let Ok(record) = Record::decode(bytes, self.get_incident())
-            && self.is_certified(&record)
-        {
-            self.hold_roster_certificate(now, &record, bytes);
-        }
-    }
-
-    fn hold_roster_certificate(&mut self, now: Monotonic, record: &Record, bytes: &[u8]) {
-        let held = HeldRecord {
-            enrolled_unit: get_enrolled_unit(record),
-            ..HeldRecord::new(RecordKind::RosterCertificate, bytes)
-        };
-        self.insert_into_set(now, held, Version::Permanent);
-    }
-
     /// Checks no signature, so that the largest file does not hold up the protocol.
     pub fn add_submitted_record(
         &mut self,
@@ -86,19 +69,19 @@ impl Replica {
         record: &Record,
         outputs: &mut Vec<Output>,
     ) {
-        let bytes = record.encode();
-        let id = compute_record_id(&bytes);
-        if self.records.get(id).is_none() {
-            match self.is_certified(record) {
-                true => self.hold_roster_certificate(now, record, &bytes),
-                false => self.insert_record(now, record, outputs),
-            }
+        let HeldRecord {
+            id,
+            bytes,
+            collection,
+            ..
+        } = HeldRecord::from_record(record);
+        if self.records.get(id).is_none_or(|held| held.is_refused) && !self.is_certified(record) {
+            self.insert_record(now, record, outputs);
         }
         if let Record::HopKey(chunk) = record {
-            let newest_epoch = chunk.epoch.max(self.records.get_digest().hop_key_epoch);
-            self.spread.retirement_gate.bind_records(newest_epoch);
+            (self.spread).bind_withheld_records(chunk.epoch.max(self.records.get_hop_key_epoch()));
         }
-        self.spread.add_submission(id);
+        self.spread.unconfirmed_ids.insert(id, collection);
         self.check_hop_key_order(record, &bytes, outputs);
         self.record_store.schedule_store(now);
     }
@@ -120,7 +103,7 @@ impl Replica {
     /// Returns whether the newest hop key may be wrapped for a revoked or replaced key. An entry does
     /// not name the key of its unit, so a rotation that is new to this node always counts.
     fn may_retired_key_unwrap(&self) -> bool {
-        let newest_epoch = self.records.get_digest().hop_key_epoch;
+        let newest_epoch = self.records.get_hop_key_epoch();
         let chunks = (self.records.iter_hop_chunks()).filter(|chunk| chunk.epoch == newest_epoch);
         let chunks = Vec::from_iter(chunks);
         let units = (0..self.directory.get_unit_count() as u16).map(UnitId);
@@ -129,7 +112,7 @@ impl Replica {
         self.spread
             .new_records
             .iter()
-            .any(|record| record.replaces_key)
+            .any(|record| record.collection == Collection::Keys && is_certificate(&record.bytes))
             || newest_keys.any(|key| match self.directory.get_trust(key) {
                 Trust::Revoked => chunks.iter().any(|chunk| chunk.has_entry(key.unit)),
                 _ => key.epoch > 0 && chunks.iter().any(|chunk| chunk.has_shared_entry(key.unit)),
@@ -142,11 +125,6 @@ impl Replica {
         roster: &Roster,
         outputs: &mut Vec<Output>,
     ) {
-        let keys = roster
-            .certificates
-            .iter()
-            .map(|certificate| certificate.key);
-        (self.records).add_roster_units(keys.filter(|key| key.epoch == 0).map(|key| key.unit));
         for certificate in &roster.certificates {
             let record = Record::Certificate(certificate.clone());
             match certificate.key.epoch {
@@ -193,11 +171,11 @@ impl Replica {
             Record::HopKey(chunk) => (self.records.has_other_hop_key(chunk))
                 .then(|| format!("hop key epoch {}", chunk.epoch)),
             Record::Perimeter(perimeter) => (perimeter.version
-                == self.records.get_digest().perimeter_version
+                == self.records.get_perimeter_version()
                 && self
                     .records
                     .get(compute_record_id(&record.encode()))
-                    .is_none())
+                    .is_none_or(|held| held.is_refused))
             .then(|| format!("perimeter version {}", perimeter.version)),
             Record::Revocation(_) => None,
         }
@@ -209,25 +187,15 @@ impl Replica {
         record: &Record,
         outputs: &mut Vec<Output>,
     ) {
+        let mut held = HeldRecord::from_record(record);
         if let Some(description) = self.describe_conflict(record) {
             if let Record::Certificate(certificate) = record {
                 (self.refused_certificates.entry(certificate.key)).or_insert(certificate.clone());
             }
+            held.is_refused = true;
+            self.insert_into_set(now, held, None);
             return outputs.push(Output::Feed(FeedEvent::RecordRefused(description)));
         }
-        let (kind, version) = match record {
-            Record::Certificate(_) => (RecordKind::Certificate, Version::Permanent),
-            Record::Revocation(_) => (RecordKind::Revocation, Version::Permanent),
-            Record::HopKey(chunk) => (RecordKind::from_chunk(chunk), Version::HopKey(chunk)),
-            Record::Perimeter(perimeter) => {
-                (RecordKind::Perimeter, Version::Perimeter(perimeter.version))
-            }
-        };
-        let held = HeldRecord {
-            replaces_key: matches!(record, Record::Certificate(certificate) if certificate.key.epoch > 0),
-            enrolled_unit: get_enrolled_unit(record),
-            ..HeldRecord::new(kind, &record.encode())
-        };
         let retired_key = match record {
             Record::Revocation(revocation) => Some(revocation.key),
             Record::Certificate(certificate) => {
@@ -239,9 +207,9 @@ impl Replica {
             _ => None,
         };
         let id = held.id;
-        if self.insert_into_set(now, held, version) {
+        if self.insert_into_set(now, held, record.as_hop_key_chunk()) {
             if let Some(key) = retired_key {
-                self.spread.retirement_gate.add_record(id);
+                self.spread.withhold_record(id);
                 // A revocation outranks a rotation, which may be scheduled.
                 if matches!(record, Record::Revocation(_)) || !self.retiring_ids.contains_key(&key)
                 {
@@ -257,6 +225,14 @@ impl Replica {
             Record::Certificate(certificate) => {
                 if self.directory.add_certificate(certificate.clone()) {
                     outputs.push(Output::Feed(FeedEvent::Enrolled(certificate.get_profile())));
+                    let (key, role) = (certificate.key, certificate.role);
+                    if key.epoch > 0 || role.is_some() || certificate.division.is_some() {
+                        outputs.push(Output::Feed(FeedEvent::Certified {
+                            unit: key.unit,
+                            role,
+                            division: certificate.division.clone(),
+                        }));
+                    }
                     self.replace_key(now, certificate.key, outputs);
                 }
             }
@@ -278,22 +254,21 @@ impl Replica {
     /// Copies no record's bytes, so that it does not hold up the protocol.
     pub fn export_records(&self) -> RecordSnapshot {
         let is_listed = |record: &&HeldRecord| {
-            matches!(
-                record.kind,
-                RecordKind::Revocation | RecordKind::HopKey | RecordKind::Perimeter
-            )
+            matches!(record.collection, Collection::Keys | Collection::Perimeter)
+                && !record.is_refused
+                && !is_certificate(&record.bytes)
         };
         let records = self.records.iter().filter(is_listed);
         RecordSnapshot {
             certificates: self.directory.iter_certificates().cloned().collect(),
             revoked_epochs: self.directory.get_revoked_epochs().clone(),
-            hop_key_epoch: self.records.get_digest().hop_key_epoch,
+            hop_key_epoch: self.records.get_hop_key_epoch(),
             encoded_records: records.map(|record| record.bytes.clone()).collect(),
         }
     }
 
     /// Returns the newest few records that tell the holder of `key` that it is revoked or replaced.
-    pub fn list_retiring_records(&self, key: KeyId) -> Vec<Arc<[u8]>> {
+    pub fn list_retiring_records(&self, key: KeyId) -> Vec<HeldRecord> {
         let last_key = KeyId {
             epoch: u16::MAX,
             ..key
@@ -304,7 +279,7 @@ impl Replica {
             .rev()
             .take(MAX_RETIRING_RECORD_COUNT);
         ids.filter(|(_, id)| !self.directory.is_current(key) && !self.is_record_withheld(**id))
-            .filter_map(|(_, id)| Some(self.records.get(*id)?.bytes.clone()))
+            .filter_map(|(_, id)| self.records.get(*id).cloned())
             .collect()
     }
 
@@ -317,48 +292,35 @@ impl Replica {
 
     /// Returns whether the record with `id` must wait until a neighbour has the newest hop key.
     pub fn is_record_withheld(&self, id: u64) -> bool {
-        self.is_withholding_records() && self.spread.retirement_gate.contains(id)
-    }
-
-    /// A hop key of any size has the rank of the revocations that wait for it.
-    pub fn to_outgoing_record(&self, record: &HeldRecord) -> HeldRecord {
-        let kind = match record.kind {
-            RecordKind::HopKey if self.is_withholding_records() => RecordKind::Revocation,
-            kind => kind,
-        };
-        HeldRecord {
-            kind,
-            ..record.clone()
-        }
-    }
-
-    pub fn is_withholding_records(&self) -> bool {
-        (self.spread.retirement_gate).is_closed(self.records.get_digest().hop_key_epoch)
+        self.spread
+            .is_withheld(id, self.records.get_hop_key_epoch())
     }
 
     /// Takes the newest hop key epoch of which a credible neighbour claims every chunk.
     pub fn observe_neighbour_epoch(&mut self, epoch: u32) {
-        (self.spread.retirement_gate).observe_epoch(epoch, self.records.get_digest().hop_key_epoch);
+        self.spread
+            .observe_epoch(epoch, self.records.get_hop_key_epoch());
     }
 
     pub fn insert_proof(&mut self, now: Monotonic, proof: Proof) {
         let key = proof.key();
         tracing::debug!(unit = %key.unit, key.epoch, "key marked");
-        self.insert_into_set(
-            now,
-            HeldRecord::from_proof(key, &proof.encode()),
-            Version::Permanent,
-        );
+        self.insert_into_set(now, HeldRecord::from_proof(key, &proof.encode()), None);
         self.directory.add_proof(proof);
         self.record_store.defer_flag(now, Flag::Marked(key));
     }
 
-    fn insert_into_set(&mut self, now: Monotonic, record: HeldRecord, version: Version) -> bool {
-        if !self.records.insert(&record, version) {
+    fn insert_into_set(
+        &mut self,
+        now: Monotonic,
+        record: HeldRecord,
+        chunk: Option<&HopKeyChunk>,
+    ) -> bool {
+        if !self.records.insert(&record, chunk) {
             return false;
         }
         // Hop key chunks arrive by the dozen, so they share one write.
-        let due = if record.kind == RecordKind::HopKey {
+        let due = if chunk.is_some() && !record.is_urgent {
             now + RECORD_STORE_INTERVAL
         } else {
             now
@@ -366,14 +328,5 @@ impl Replica {
         self.record_store.schedule_store(due);
         self.spread.new_records.push(record);
         true
-    }
-}
-
-fn get_enrolled_unit(record: &Record) -> Option<UnitId> {
-    match record {
-        Record::Certificate(certificate) if certificate.key.epoch == 0 => {
-            Some(certificate.key.unit)
-        }
-        _ => None,
     }
 }

@@ -25,16 +25,7 @@ impl Replica {
 
     /// Takes a verified `run` for which `is_later_report` holds. `item` is from `encode_report_item`.
     pub fn add_report(&mut self, run: &Run, item: Arc<HeadItem>, outputs: &mut Vec<Output>) {
-        let update = run.head();
-        self.ledger.set_report(Head {
-            key: run.certificate.key,
-            slot: update.slot(),
-            first_slot: update.slot(),
-            received_slot: 0,
-            run_length: run.updates.len() as u8,
-            hash: *update.hash(),
-            item,
-        });
+        self.ledger.set_report(Head::new(run, item));
         self.publish_report(run, outputs);
     }
 

@@ -1,10 +1,16 @@
-//! Feeds the clock, and applies its events to the picture and to the node's own log.
+//! Feeds the clock, publishes its interval, and keeps the held updates' ages true when it jumps.
 
-use firemesh_clock::{ClockEvent, LiveMajority, TimeChange, TimeRecord, TimeSource};
+use firemesh_clock::{AgeOffset, OffsetSource, Time, TimeChange};
+use firemesh_log::Run;
 use firemesh_types::{FeedEvent, GnssEpoch, Monotonic, Slot, UnitId, UnixMs};
 
 use super::Replica;
 use crate::Output;
+use crate::parameters::LIVE_MS;
+use crate::timing::Timing;
+
+/// Older jumps back can no longer be undone in the history.
+const MAX_STEP_COUNT: usize = 16;
 
 impl Replica {
     /// `read_at` is when the driver read the epoch from the receiver.
@@ -16,113 +22,114 @@ impl Replica {
         outputs: &mut Vec<Output>,
     ) -> Option<TimeChange> {
         self.own_log.store_fix(read_at, epoch);
-        let had_gnss_time = self.clock.has_gnss_time();
-        let change = self.clock.observe_epoch(now, read_at, epoch.time_ms);
-        self.apply_clock_events(outputs);
-        // The signer still never reuses the slots that it has signed.
-        if had_gnss_time && change.is_some_and(|change| change.has_stepped_back) {
-            self.own_log.abandon_future();
-        }
+        self.clock.observe_epoch(read_at, epoch.time_ms);
+        let change = self.update_time(now, outputs);
         if let Some(base) = self.clock.get_gnss_time_base() {
             self.own_log.observe_epoch(base, read_at, epoch);
         }
         change
     }
 
-    pub fn set_host_clock(
-        &mut self,
-        now: Monotonic,
-        monotonic_id: [u8; 16],
-        wall_clock_ms: UnixMs,
-    ) {
+    pub fn set_host_clock(&mut self, now: Monotonic, monotonic_id: [u8; 16], wall_ms: UnixMs) {
         self.own_log.set_monotonic_clock(monotonic_id, now);
-        self.clock.set_host_clock(now, monotonic_id, wall_clock_ms);
+        self.clock.set_host_clock(now, monotonic_id, wall_ms);
     }
 
-    /// Takes the time in a frame that `unit` has signed.
-    pub fn observe_peer_time(
-        &mut self,
-        now: Monotonic,
-        unit: UnitId,
-        time_ms: UnixMs,
-        source: TimeSource,
-    ) -> Option<TimeChange> {
-        let change = self.clock.observe_peer_time(now, unit, time_ms, source);
-        self.defer_clock_events();
-        change
+    /// Call it after showing a live run that has come over the air.
+    pub fn observe_live_run(&mut self, now: Monotonic, run: &Run, outputs: &mut Vec<Output>) {
+        let (unit, update) = (run.certificate.key.unit, run.head().update());
+        if let Some(fix) = update.report.fix.filter(|_| update.report.has_fix) {
+            self.clock.observe_fix(now, unit, fix.time_ms);
+        }
+        let lead_ms = self.clock.get_lead_ms(now, unit);
+        self.picture.set_lead(unit, update.slot, lead_ms, outputs);
     }
 
-    pub fn apply_live_majority(
-        &mut self,
-        now: Monotonic,
-        majority: Option<LiveMajority>,
-    ) -> Option<TimeChange> {
-        let change = self.clock.apply_live_majority(now, majority);
-        self.defer_clock_events();
-        change
+    /// Takes the age offset, in slots, with which a neighbour has sent a silent run.
+    pub fn report_age_offset(&mut self, run: &Run, slot_count: Slot, outputs: &mut Vec<Output>) {
+        let (unit, offset_ms) = (
+            run.certificate.key.unit,
+            self.get_incident().to_start_ms(slot_count),
+        );
+        (self.picture.age_offsets).add_report((unit, run.head().slot()), offset_ms);
+        self.picture.publish_age_offset(unit, outputs);
     }
 
-    /// Call it when a peer has answered a run that was signed after a jump back, which no replay can.
-    pub fn confirm_step(&mut self) {
-        self.clock.confirm_step();
-        self.defer_clock_events();
+    /// Returns the age offset of the unit's update in `slot`. It rounds up, so it lowers no age.
+    pub fn count_offset_slots(&self, unit: UnitId, slot: Slot) -> Slot {
+        let offset_ms = self.picture.age_offsets.get_offset_ms((unit, slot));
+        Timing::new(self.get_incident()).count_slots(offset_ms)
     }
 
-    /// Compares the node's time with the last boot's, until the result is final.
-    pub fn resume_stored_time(
-        &mut self,
-        now: Monotonic,
-        is_hop_key_unchecked: bool,
-        outputs: &mut Vec<Output>,
-    ) {
-        self.clock.resume_stored_time(now, is_hop_key_unchecked);
-        self.apply_clock_events(outputs);
-    }
-
-    /// As [`firemesh_clock::Clock::build_time_record`], with the picture's moved entries.
-    pub fn build_time_record(
-        &self,
-        now: Monotonic,
-        find_fetched_slot: impl FnOnce() -> Slot,
-    ) -> Option<TimeRecord> {
-        (self.clock).build_time_record(now, find_fetched_slot, || self.picture.list_moved_entries())
-    }
-
-    fn defer_clock_events(&mut self) {
-        let mut outputs = std::mem::take(&mut self.deferred_outputs);
-        self.apply_clock_events(&mut outputs);
-        self.deferred_outputs = outputs;
-    }
-
-    pub(super) fn apply_clock_events(&mut self, outputs: &mut Vec<Output>) {
-        let (picture, slot_ms) = (&mut self.picture, self.identity.incident.slot_ms);
-        for event in self.clock.drain_events() {
-            match event {
-                ClockEvent::AgeBaseSet(base) => {
-                    outputs.push(Output::Feed(FeedEvent::TimeSet(base)))
-                }
-                ClockEvent::BootSlotSet { slot, is_gnss_time } => {
-                    picture.set_boot_slot(slot, is_gnss_time)
-                }
-                ClockEvent::ShiftedBack {
-                    start_slot,
-                    slot_count,
-                } => picture.shift_back(start_slot, slot_count, slot_ms, outputs),
-                ClockEvent::ShiftedForward { slot_count } => {
-                    picture.shift_forward(slot_count, slot_ms, outputs)
-                }
-                ClockEvent::ShiftConfirmed => picture.confirm_shift(),
-                ClockEvent::ConfirmedShiftUndone { slot_count } => {
-                    picture.undo_confirmed_shift(slot_count, slot_ms, outputs)
-                }
-                ClockEvent::StoredEntriesShifted {
-                    start_slot,
-                    slot_count,
-                } => picture.shift_stored_entries(start_slot, slot_count, slot_ms, outputs),
-                ClockEvent::StoredEntriesSelected { slot_count } => {
-                    picture.select_stored_entries(slot_count)
-                }
+    /// Applies what the clock has observed. The caller passes the change on to the heads and the links.
+    pub fn update_time(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Option<TimeChange> {
+        let change = self.clock.update(now);
+        if let Some((base, bound)) = self.clock.get_interval(now) {
+            let previous = self.published_interval.replace((base, bound));
+            if previous.is_none_or(|(_, previous)| previous != bound) {
+                outputs.push(Output::Feed(FeedEvent::TimeBoundSet(bound)));
+            }
+            if previous.is_none_or(|(previous, _)| previous != base) {
+                outputs.push(Output::Feed(FeedEvent::TimeSet(base)));
             }
         }
+        self.picture
+            .set_first_safe_slot(self.clock.get_first_new_slot()?);
+        self.apply_jump(now, change?, outputs);
+        change
+    }
+
+    /// Removes the history whose slots have not come, once neighbours confirm the time.
+    pub fn remove_future_history(&mut self, time: Time, outputs: &mut Vec<Output>) {
+        if self.clock.is_time_confirmed() && self.clock.has_agreement() && !self.clock.has_dissent()
+        {
+            let future_slot = time.slot + 2 + Timing::new(self.get_incident()).count_slots(LIVE_MS);
+            let correction_slot = self.steps_back.last().map_or(time.slot, |(slot, _)| *slot);
+            (self.history).remove_from(future_slot, correction_slot, outputs);
+        }
+    }
+
+    fn apply_jump(&mut self, now: Monotonic, change: TimeChange, outputs: &mut Vec<Output>) {
+        let slot = self.get_incident().to_slot(change.now_ms);
+        if let Some((range, step_ms)) = self.passed_slots.last_mut().zip(change.step_ms) {
+            // A neighbour's time may have been ahead of the node's.
+            range.end = self
+                .identity
+                .incident
+                .to_slot(change.now_ms - step_ms + LIVE_MS);
+        }
+        (self.passed_slots).drain(..self.passed_slots.len().saturating_sub(MAX_STEP_COUNT));
+        let first_slot = self.get_incident().to_slot(change.now_ms - LIVE_MS);
+        self.passed_slots.push(first_slot..first_slot);
+        // The signer still never reuses the slots that it has signed.
+        if change.has_stepped_back && change.step_ms.is_some() {
+            self.own_log.abandon_future();
+        }
+        let Some(step) = change.age_step else {
+            return;
+        };
+        let heads = (self.ledger.iter_heads()).map(|head| (head.key.unit, head.signed_slot));
+        self.picture.apply_step(step, heads, outputs);
+        self.stored_heads.handle_jump();
+        self.jump_count += 1;
+        if step.back_ms > 0 {
+            self.ledger.remove_runs(slot + 1);
+            self.history.suspend_segments();
+            // A jump between two boots precedes this one.
+            let elapsed_ms = change
+                .step_ms
+                .map_or(self.clock.get_uptime(now).as_millis() as i64, |_| 0);
+            let correction_slot = self.get_incident().to_slot(change.now_ms - elapsed_ms);
+            let source = OffsetSource::Measured;
+            (self.steps_back).drain(..self.steps_back.len().saturating_sub(MAX_STEP_COUNT));
+            (self.steps_back).push((correction_slot, AgeOffset { ms: 0, source }));
+        }
+        self.steps_back.retain_mut(|(correction_slot, lead)| {
+            lead.apply_step(step);
+            if lead.ms <= 0 && step.back_ms < 0 {
+                self.history.undo_marks(slot, *correction_slot, outputs);
+            }
+            lead.ms > 0 || step.back_ms > 0
+        });
     }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{bail, ensure};
-use firemesh_log::{Authority, check_callsign};
+use firemesh_log::{Authority, check_assignment, check_callsign};
 
 use super::node_configs::NodeConfigs;
 use super::unit_list::{RowError, UnitRow, read_unit_list};
@@ -17,14 +17,17 @@ pub(super) fn enroll_units(
 ) -> anyhow::Result<()> {
     let (name, rows) = (unit_list.display(), read_unit_list(unit_list)?);
     let (mut active_callsigns, mut revoked_callsigns) = (Vec::new(), Vec::new());
+    let (mut command_callsigns, mut differing_callsigns) = (Vec::new(), Vec::new());
     target.apply_change(|authority| {
         let (mut new_units, mut errors) = (Vec::new(), Vec::new());
         for row in rows {
-            match row.and_then(|unit| Ok((find_enrolment(authority, &unit)?, unit))) {
+            match row.and_then(|unit| Ok((find_enrolment(authority, &unit)?, unit.description))) {
                 Ok((Enrolment::New, unit)) => {
-                    new_units.push((unit.callsign, unit.kind, generate_seed()?));
+                    command_callsigns.extend(unit.role.map(|_| unit.callsign.clone()));
+                    new_units.push((unit, generate_seed()?));
                 }
                 Ok((Enrolment::Active, unit)) => active_callsigns.push(unit.callsign),
+                Ok((Enrolment::WithoutRole, unit)) => differing_callsigns.push(unit.callsign),
                 Ok((Enrolment::Revoked, unit)) => revoked_callsigns.push(unit.callsign),
                 Err(RowError { line, cause }) => errors.push(format!("\n  {name}:{line}: {cause}")),
             }
@@ -35,11 +38,16 @@ pub(super) fn enroll_units(
         }
         ensure!(
             !new_units.is_empty(),
-            "every callsign of {name} is already enrolled; `firemesh authority rotate` issues new keys"
+            "every callsign of {name} is already enrolled; `firemesh authority rotate` issues new keys, and its --role grants a role"
         );
-        Issue::from_identities(authority.enroll_all(&new_units)?, configs)
+        Issue::from_identities(authority.enroll_units(new_units)?, configs)
     })?;
     for (description, callsigns) in [
+        ("Given the command role", command_callsigns),
+        (
+            "Already enrolled without the command role, until `rotate --role command` grants it",
+            differing_callsigns,
+        ),
         ("Already enrolled, and given no keys", active_callsigns),
         (
             "Still revoked, until `rotate` readmits them",
@@ -57,18 +65,22 @@ pub(super) fn enroll_units(
 enum Enrolment {
     New,
     Active,
+    /// Active, but the row has a role that the certificate lacks.
+    WithoutRole,
     Revoked,
 }
 
-fn find_enrolment(authority: &Authority, unit: &UnitRow) -> Result<Enrolment, RowError> {
+fn find_enrolment(authority: &Authority, row: &UnitRow) -> Result<Enrolment, RowError> {
+    let unit = &row.description;
     let make_error = |cause| RowError {
-        line: unit.line,
+        line: row.line,
         cause,
     };
     check_callsign(&unit.callsign).map_err(|error| make_error(error.to_string()))?;
     let id = authority.find_unit(&unit.callsign);
     match id.and_then(|id| authority.get_certificate(id).ok()) {
-        None => Ok(Enrolment::New),
+        None => (check_assignment(unit).map(|()| Enrolment::New))
+            .map_err(|error| make_error(error.to_string())),
         Some(certificate) if certificate.kind != unit.kind => Err(make_error(format!(
             "callsign {:?} is already used by unit {}, a {}; a {} needs another callsign",
             unit.callsign,
@@ -77,6 +89,9 @@ fn find_enrolment(authority: &Authority, unit: &UnitRow) -> Result<Enrolment, Ro
             get_kind_name(unit.kind),
         ))),
         Some(certificate) if authority.is_revoked(certificate.key) => Ok(Enrolment::Revoked),
+        Some(certificate) if unit.role.is_some() && certificate.role != unit.role => {
+            Ok(Enrolment::WithoutRole)
+        }
         Some(_) => Ok(Enrolment::Active),
     }
 }

@@ -1,5 +1,6 @@
 //! `firemesh authority`: the offline commands that issue and withdraw keys.
 
+mod description_change;
 mod directory;
 mod enroll;
 mod issue;
@@ -16,13 +17,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use firemesh_interop::time::format_time;
 use firemesh_log::{Authority, Identity, Record};
 use firemesh_types::{UnitId, UnitKind};
 use jiff::{SignedDuration, Timestamp};
 
 use crate::perimeter_input::PerimeterInput;
 use crate::remote::NodeClient;
+use description_change::DescriptionChange;
 pub use directory::AuthorityDirectory;
 pub use issue::Issue;
 use node_configs::ConfigArguments;
@@ -40,7 +41,8 @@ pub enum AuthorityCommand {
     Enroll {
         #[command(flatten)]
         target: Target,
-        /// A CSV file with a callsign column and a kind column (crew, engine, drone, UAS and so on).
+        /// A CSV file with a callsign column and a kind column (crew, drone, aircraft, repeater,
+        /// viewer, engine, UAS and so on), and optionally role, division and mesh net columns.
         unit_list: PathBuf,
         #[command(flatten)]
         configs: ConfigArguments,
@@ -55,8 +57,14 @@ pub enum AuthorityCommand {
         callsigns: Vec<String>,
         #[command(flatten)]
         configs: ConfigArguments,
-        /// When the new keys replace the old ones, in RFC 3339 [default: at once].
+        #[command(flatten)]
+        change: DescriptionChange,
+        /// When radios change to the new hop key, in RFC 3339 [default: in 15 seconds]. The new keys
+        /// replace the old ones as soon as they are installed or submitted.
         #[arg(long)]
+        hop_key_at: Option<Timestamp>,
+        /// As --hop-key-at, for a time in the next 15 seconds. A later one is refused.
+        #[arg(long, hide = true, conflicts_with = "hop_key_at")]
         at: Option<Timestamp>,
     },
     /// Withdraw units' keys, and replace the hop key for all other units.
@@ -161,14 +169,20 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
             target,
             callsigns,
             configs,
+            change,
+            hop_key_at,
             at,
         } => {
+            ensure!(
+                at.is_none_or(|time| time <= Timestamp::now() + HOP_KEY_DELAY),
+                "--at cannot schedule a rotation: new keys replace the old ones as soon as they are installed or submitted. Use --hop-key-at to delay only the hop key"
+            );
             let configs = configs.read_configs()?;
             let mut hop_key_time = None;
             target.apply_change(|authority| {
-                let activation_time = choose_hop_key_time(at);
+                let activation_time = choose_hop_key_time(hop_key_at.or(at));
                 let (identities, chunks) =
-                    rotate_units(authority, &callsigns, at, activation_time)?;
+                    rotate_units(authority, &callsigns, &change, activation_time)?;
                 hop_key_time = (!chunks.is_empty()).then_some(activation_time);
                 // The units were revoked, but that file and its hop key may not have been submitted.
                 let chunks = match chunks.is_empty() {
@@ -177,9 +191,6 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<ExitCo
                 };
                 Ok(Issue::from_identities(identities, configs)?.with_records(chunks))
             })?;
-            if let Some(first_time) = at {
-                report_change(&format!("The new keys sign from {first_time:.0}."));
-            }
             if let Some(activation_time) = hop_key_time {
                 print_hop_key_time(activation_time);
             }
@@ -240,33 +251,24 @@ fn report_change(line: &str) {
     }
 }
 
-/// Without `first_time` the keys have no first slot, so this computer's clock cannot delay them.
+/// The keys have no first slot, so this computer's clock cannot delay them.
 fn rotate_units(
     authority: &mut Authority,
     callsigns: &[String],
-    first_time: Option<Timestamp>,
+    change: &DescriptionChange,
     activation_time: Timestamp,
 ) -> anyhow::Result<(Vec<Identity>, Vec<Record>)> {
-    let first_slot = first_time.map_or(0, |time| {
-        authority.incident().to_slot(time.as_millisecond())
-    });
-    let units = find_units(authority, callsigns)?;
-    // A device holds one waiting key, so it would have none between the two times.
-    let now_slot = (authority.incident()).to_slot(Timestamp::now().as_millisecond());
-    for certificate in authority.iter_certificates() {
-        ensure!(
-            !units.contains(&certificate.key.unit)
-                || !(now_slot + 1..first_slot).contains(&certificate.first_slot),
-            "{:?} already changes its keys at {}; give an earlier --at, or repeat this command after that time",
-            certificate.callsign,
-            format_time(authority.incident().to_start_ms(certificate.first_slot))
-        );
-    }
-    let units = (units.into_iter())
+    let units = (find_units(authority, callsigns)?.into_iter())
         .map(|unit| Ok((unit, generate_seed()?)))
         .collect::<anyhow::Result<Vec<_>>>()?;
     let activation_ms = activation_time.as_millisecond();
-    Ok(authority.rotate_with_hop_key(&units, first_slot, activation_ms, &generate_seed()?)?)
+    Ok(authority.rotate_with_change(
+        &units,
+        |description| change.apply_to(description),
+        0,
+        activation_ms,
+        &generate_seed()?,
+    )?)
 }
 
 fn revoke_units(
@@ -300,12 +302,22 @@ fn get_kind_name(kind: UnitKind) -> &'static str {
     match kind {
         UnitKind::Crew => "crew",
         UnitKind::Drone => "drone",
+        UnitKind::Repeater => "repeater",
+        UnitKind::Viewer => "viewer",
+        UnitKind::Aircraft => "aircraft",
     }
 }
 
 fn print_units(authority: &Authority) -> io::Result<()> {
     let mut stdout = io::stdout().lock();
-    writeln!(stdout, "  id  kind   epoch  status   callsign")?;
+    let kind_width = (authority.iter_certificates())
+        .map(|certificate| get_kind_name(certificate.kind).len())
+        .fold(5, usize::max);
+    writeln!(
+        stdout,
+        "  id  {:kind_width$}  epoch  status   callsign",
+        "kind"
+    )?;
     for certificate in authority.iter_certificates() {
         let kind = get_kind_name(certificate.kind);
         let status = match authority.is_revoked(certificate.key) {
@@ -314,10 +326,20 @@ fn print_units(authority: &Authority) -> io::Result<()> {
         };
         let (unit, epoch) = (certificate.key.unit, certificate.key.epoch);
         let callsign = &certificate.callsign;
-        writeln!(
+        write!(
             stdout,
-            "{unit:4}  {kind:5}  {epoch:5}  {status:7}  {callsign}"
+            "{unit:4}  {kind:kind_width$}  {epoch:5}  {status:7}  {callsign}"
         )?;
+        if let Some(division) = &certificate.division {
+            write!(stdout, "  (division {division})")?;
+        }
+        if let Some(net) = &certificate.net {
+            write!(stdout, "  (net {net})")?;
+        }
+        if certificate.has_command_role() {
+            write!(stdout, "  (command role)")?;
+        }
+        writeln!(stdout)?;
     }
     Ok(())
 }

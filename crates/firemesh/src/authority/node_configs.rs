@@ -23,6 +23,10 @@ pub struct ConfigArguments {
 pub struct NodeConfigs {
     crew: Option<String>,
     drone: Option<String>,
+    repeater: Option<String>,
+    viewer: Option<String>,
+    /// `--config` has a `[fixed_position]`.
+    has_fixed_position: bool,
     /// Both have one file, whose position source suits only one of them.
     has_shared_source: bool,
 }
@@ -30,19 +34,24 @@ pub struct NodeConfigs {
 impl ConfigArguments {
     pub fn read_configs(&self) -> anyhow::Result<NodeConfigs> {
         let read_config = |path: &Path| {
-            let position = NodeConfig::load(path)?.position;
-            anyhow::Ok((std::fs::read_to_string(path)?, position))
+            let config = NodeConfig::load(path)?;
+            anyhow::Ok((std::fs::read_to_string(path)?, config))
         };
         let shared = self.config.as_deref().map(read_config).transpose()?;
         let drone = self.drone_config.as_deref().map(read_config).transpose()?;
-        let (crew, position) = shared.unzip();
+        let (crew, config) = shared.unzip();
         Ok(NodeConfigs {
+            has_fixed_position: config
+                .as_ref()
+                .is_some_and(|config| config.fixed_position.is_some()),
             has_shared_source: drone.is_none()
                 && matches!(
-                    position.flatten(),
+                    config.and_then(|config| config.position),
                     Some(PositionConfig::Gpsd { .. } | PositionConfig::Mavlink { .. })
                 ),
             drone: drone.map(|(text, _)| text).or(crew.clone()),
+            repeater: crew.clone(),
+            viewer: crew.clone(),
             crew,
         })
     }
@@ -54,13 +63,19 @@ impl NodeConfigs {
             .get_or_insert(include_str!("crew.toml").to_owned());
         self.drone
             .get_or_insert(include_str!("drone.toml").to_owned());
+        self.repeater
+            .get_or_insert(include_str!("repeater.toml").to_owned());
+        self.viewer
+            .get_or_insert(include_str!("viewer.toml").to_owned());
         self
     }
 
     pub fn get_text(&self, kind: UnitKind) -> Option<&str> {
         match kind {
-            UnitKind::Crew => self.crew.as_deref(),
             UnitKind::Drone => self.drone.as_deref(),
+            UnitKind::Repeater => self.repeater.as_deref(),
+            UnitKind::Viewer => self.viewer.as_deref(),
+            UnitKind::Crew | UnitKind::Aircraft => self.crew.as_deref(),
         }
     }
 
@@ -70,6 +85,10 @@ impl NodeConfigs {
             !(self.has_shared_source && has_kind(UnitKind::Crew) && has_kind(UnitKind::Drone)),
             "--config would give crews and drones the same gpsd or MAVLink position source; give \
              the drones' file with --drone-config, even if it is the same"
+        );
+        ensure!(
+            !self.has_fixed_position || identities.len() == 1 && has_kind(UnitKind::Repeater),
+            "--config has a [fixed_position], so it suits only a single repeater"
         );
         Ok(())
     }

@@ -25,12 +25,14 @@ const CREW_CODES: &str = "aemf aemt arep bc crep crwb divs doz dozb dzr empf emt
     wtt";
 const DRONE_WORDS: &str = "anafi autel dji drone freefly hexacopter matrice mavic multicopter \
     multirotor octocopter quadcopter rpa rpas skydio suas uas uav uncrewed unmanned";
-/// These may have people aboard, unless a drone word says otherwise.
-const AIRCRAFT_WORDS: &str = "aerial aero air airbus aircraft airplane airtanker amphibian asm \
-    astar atgs aviation beechcraft bell blackhawk careflight cessna chinook copter fireboss \
-    firehawk fixed flight hel heli helicopter helitanker helo hlco huey jet lat leadplane \
-    lifeflight multi multiengine otter piston plane rotary rotor rotorcraft rotorwing \
-    scooper seat ship sikorsky skycrane tanker turbine turboprop twin vlat vtol wing";
+/// Crewed aircraft, unless a drone word says otherwise.
+const CREWED_WORDS: &str = "aircraft airplane airtanker asm astar beechcraft blackhawk cessna \
+    chinook fireboss firehawk hel helicopter helitanker helo huey lat leadplane scooper seat \
+    sikorsky skycrane vlat";
+/// Alone, these may be a crewed aircraft, a drone or something on the ground.
+const AIRCRAFT_WORDS: &str = "aerial aero air airbus amphibian atgs aviation bell careflight \
+    copter fixed flight heli hlco jet lifeflight multi multiengine otter piston plane rotary rotor \
+    rotorcraft rotorwing ship tanker turbine turboprop twin vtol wing";
 /// These fit either kind, or only qualify another word.
 const QUALIFIER_WORDS: &str = "a advanced agency als alta americorps and attack b basic \
     battalion behavior bia blm bls brush burn c cal camp carrier ccc cdcr chipping command \
@@ -53,7 +55,10 @@ enum WordClass {
     Ground,
     Crew,
     Drone,
+    Crewed,
     Aircraft,
+    Repeater,
+    Viewer,
     People,
     Qualifier,
 }
@@ -61,7 +66,7 @@ enum WordClass {
 #[derive(Debug, PartialEq, Eq)]
 pub enum KindError {
     Unknown,
-    /// A crewed aircraft, or the people who work with one.
+    /// A crewed aircraft, a drone, or the people who work with one.
     Aircraft,
     /// A drone or the people who fly it, as in "UAS module".
     DroneOrOperator,
@@ -70,10 +75,12 @@ pub enum KindError {
 impl KindError {
     pub fn get_advice(&self) -> &'static str {
         match self {
-            Self::Unknown => "write crew, drone or a resource type such as engine or UAS",
+            Self::Unknown => {
+                "write crew, drone, aircraft, repeater, viewer or a resource type such as engine or UAS"
+            }
             Self::Aircraft => {
-                "that may be a crewed aircraft, which is no kind of unit; write crew for people on \
-                 the ground or drone for an uncrewed aircraft, or remove the row"
+                "write aircraft for a crewed aircraft, drone for an uncrewed one or crew for people \
+                 on the ground"
             }
             Self::DroneOrOperator => "write drone for the aircraft or crew for its operators",
         }
@@ -88,6 +95,9 @@ pub fn parse_kind(text: &str) -> Result<UnitKind, KindError> {
             (QUALIFIER_WORDS, WordClass::Qualifier),
             (PEOPLE_WORDS, WordClass::People),
             (AIRCRAFT_WORDS, WordClass::Aircraft),
+            (CREWED_WORDS, WordClass::Crewed),
+            ("repeater", WordClass::Repeater),
+            ("viewer", WordClass::Viewer),
             (DRONE_WORDS, WordClass::Drone),
             (CREW_CODES, WordClass::Crew),
             (CREW_WORDS, WordClass::Crew),
@@ -97,7 +107,7 @@ pub fn parse_kind(text: &str) -> Result<UnitKind, KindError> {
             .flat_map(|(list, class)| list.split(' ').map(move |word| (word, class)))
             .collect()
     });
-    let text = text.to_lowercase();
+    let text = text.to_lowercase().replace("lead plane", "leadplane");
     let (mut classes, mut previous_word) = (Vec::new(), "");
     let words = text.split(|character: char| !character.is_alphabetic());
     for word in words.filter(|word| !word.is_empty()) {
@@ -106,6 +116,7 @@ pub fn parse_kind(text: &str) -> Result<UnitKind, KindError> {
             | ("bird", "dog")
             | ("fire", "boss")
             | ("aerial", "vehicle") => Some(WordClass::Aircraft),
+            ("air", "tanker") => Some(WordClass::Crewed),
             ("line", "scout") | ("incident" | "division", "commander") => Some(WordClass::Crew),
             _ => (CLASSES
                 .get(word)
@@ -118,7 +129,20 @@ pub fn parse_kind(text: &str) -> Result<UnitKind, KindError> {
         previous_word = word;
     }
     let has_class = |class| classes.contains(&Some(class));
-    let (is_ground, has_unknown_word) = (has_class(WordClass::Ground), classes.contains(&None));
+    let is_only = |class, other_class| {
+        let allowed = [class, other_class, WordClass::Qualifier].map(Some);
+        has_class(class) && classes.iter().all(|found| allowed.contains(found))
+    };
+    if is_only(WordClass::Crewed, WordClass::Aircraft) {
+        return Ok(UnitKind::Aircraft);
+    } else if is_only(WordClass::Repeater, WordClass::Qualifier) {
+        return Ok(UnitKind::Repeater);
+    } else if is_only(WordClass::Viewer, WordClass::Qualifier) {
+        return Ok(UnitKind::Viewer);
+    }
+    let is_ground = has_class(WordClass::Ground);
+    let has_unknown_word =
+        classes.contains(&None) || has_class(WordClass::Repeater) || has_class(WordClass::Viewer);
     let is_crew = is_ground || has_class(WordClass::Crew);
     match has_class(WordClass::Drone) {
         true if is_crew || has_unknown_word || has_class(WordClass::People) => {
@@ -127,7 +151,9 @@ pub fn parse_kind(text: &str) -> Result<UnitKind, KindError> {
         true => Ok(UnitKind::Drone),
         // Without its number, the HC-130 air tanker is the code of a hand crew.
         false
-            if has_class(WordClass::Aircraft) || text.replace(['-', ' '], "").contains("c130") =>
+            if has_class(WordClass::Aircraft)
+                || has_class(WordClass::Crewed)
+                || text.replace(['-', ' '], "").contains("c130") =>
         {
             Err(KindError::Aircraft)
         }
@@ -153,16 +179,25 @@ mod tests {
         let drones = "Drone;sUAS;UAS Type 3;UAV;UAS, Type 1 Fixed Wing;Rotor-wing UAS;\
             Unmanned Aircraft System;Unmanned Aerial Vehicle;Aerial Ignition UAS;Thermal drone;\
             DJI M300;Relay Drone;Unmanned Aerial Vehicle (UAV)";
-        let aircraft = "Helicopter;Helicopter crew;Type 1 Helitanker;Single Engine Air Tanker;\
-            Single Engine;Twin Engine;Multi-engine;Air Attack;Lead Plane;Air Tactical Group Supervisor;\
-            Aerial Supervision Module;Tanker;SEAT;Skycrane crew;Smokejumper Aircraft;HEL2;\
+        let crewed =
+            "aircraft;Helicopter;Type 1 Helitanker;Single Engine Air Tanker;Lead Plane;SEAT;HEL2";
+        let aircraft = "Helicopter crew;Fixed Wing;Helicopter Support;\
+            Single Engine;Twin Engine;Multi-engine;Air Attack;Air Tactical Group Supervisor;\
+            Aerial Supervision Module;Tanker;Skycrane crew;Smokejumper Aircraft;\
             Fire Boss;AT-802F Fire Boss;HC-130;Two Engine Amphibian;CareFlight Ambulance;Guard Medic Ship";
-        let unknown = ";3;Type 1;Fuels;Kestrel crew;UH-60 crew;S-2T;Lead 5;Jumper 42;Ranger 206;Turbo Commander";
+        let unknown = ";3;Type 1;Fuels;Kestrel crew;UH-60 crew;S-2T;Lead 5;Jumper 42;Ranger 206;Turbo Commander;Repeater crew";
         let operators = "UAS Module;Drone pilot;UAS Manager;Matrice team;UAS operator;Drone truck;Unmanned ground vehicle;\
             UAS Trainee;UAS Operations;UAS Support;UAS Unit;Drone Assistant";
         for (names, expected) in [
             (crews, Ok(UnitKind::Crew)),
             (drones, Ok(UnitKind::Drone)),
+            (crewed, Ok(UnitKind::Aircraft)),
+            (
+                "repeater;Command Repeater;Radio repeaters",
+                Ok(UnitKind::Repeater),
+            ),
+            ("Viewer;Command viewer", Ok(UnitKind::Viewer)),
+            ("Repeater technician", Ok(UnitKind::Crew)),
             (aircraft, Err(KindError::Aircraft)),
             (unknown, Err(KindError::Unknown)),
             (operators, Err(KindError::DroneOrOperator)),

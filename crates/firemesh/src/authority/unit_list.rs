@@ -5,8 +5,8 @@ use std::io::{Cursor, SeekFrom};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
-use firemesh_log::fold_callsign;
-use firemesh_types::{MAX_UNIT_COUNT, UnitKind};
+use firemesh_log::{UnitDescription, fold_callsign};
+use firemesh_types::{MAX_UNIT_COUNT, UnitKind, UnitRole};
 
 use super::unit_kind::{KindError, parse_kind};
 use crate::io::read_file_prefix;
@@ -14,8 +14,7 @@ use crate::io::read_file_prefix;
 #[derive(Debug, PartialEq, Eq)]
 pub struct UnitRow {
     pub line: usize,
-    pub callsign: String,
-    pub kind: UnitKind,
+    pub description: UnitDescription,
 }
 
 #[derive(Debug)]
@@ -56,6 +55,10 @@ const KIND_HEADINGS: [&str; 6] = [
     "unittype",
     "type",
 ];
+const ROLE_HEADINGS: [&str; 2] = ["commandrole", "role"];
+/// "Net" alone often names a voice channel.
+const NET_HEADINGS: [&str; 1] = ["meshnet"];
+const DIVISION_HEADINGS: [&str; 4] = ["division", "div", "divisiongroup", "divgroup"];
 
 /// A row that has at least one field with text.
 struct Row {
@@ -106,6 +109,9 @@ fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<Result<UnitRow,
         table.rows.len() <= MAX_UNIT_COUNT,
         "{name} lists more than {MAX_UNIT_COUNT} units"
     );
+    let role_column = table.find_column(&ROLE_HEADINGS);
+    let division_column = table.find_column(&DIVISION_HEADINGS);
+    let net_column = table.find_column(&NET_HEADINGS);
     let mut lines_by_callsign = HashMap::new();
     let parse_row = |row: &Row| {
         let (line, callsign) = (row.line, row.get_field(table.callsign_column));
@@ -123,12 +129,17 @@ fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<Result<UnitRow,
         }
         match table.parse_row_kind(row) {
             Ok(kind) if causes.is_empty() => {
-                let callsign = callsign.to_owned();
-                return Ok(UnitRow {
-                    line,
-                    callsign,
-                    kind,
-                });
+                // Lists also use the role column for job titles, which grant nothing.
+                let is_command = row
+                    .get_optional_field(role_column)
+                    .is_some_and(|role| role.eq_ignore_ascii_case("command"));
+                let description = UnitDescription {
+                    role: is_command.then_some(UnitRole::Command),
+                    division: row.get_optional_field(division_column).map(str::to_owned),
+                    net: row.get_optional_field(net_column).map(fold_callsign),
+                    ..UnitDescription::new(callsign, kind)
+                };
+                return Ok(UnitRow { line, description });
             }
             Ok(_) => {}
             Err(error) => {
@@ -146,9 +157,22 @@ impl Row {
     fn get_field(&self, column: usize) -> &str {
         self.fields.get(column).map_or("", String::as_str)
     }
+
+    fn get_optional_field(&self, column: Option<usize>) -> Option<&str> {
+        Some(self.get_field(column?)).filter(|field| !field.is_empty())
+    }
 }
 
 impl Table {
+    fn find_column(&self, headings: &[&str]) -> Option<usize> {
+        let fields = &self.header.as_ref()?.fields;
+        (headings.iter()).find_map(|heading| {
+            fields
+                .iter()
+                .position(|field| normalize_heading(field) == *heading)
+        })
+    }
+
     /// Another column may complete the first, as the type "UAS" does the kind "Aircraft".
     fn parse_row_kind(&self, row: &Row) -> Result<UnitKind, KindError> {
         let fields = Vec::from_iter(
@@ -156,7 +180,14 @@ impl Table {
                 .iter()
                 .map(|column| row.get_field(*column)),
         );
-        parse_kind(fields[0]).or_else(|error| parse_kind(&fields.join(" ")).or(Err(error)))
+        let joined_kind = || parse_kind(&fields.join(" "));
+        match parse_kind(fields[0]) {
+            Ok(UnitKind::Aircraft) => match joined_kind() {
+                Err(KindError::Aircraft) => Ok(UnitKind::Aircraft),
+                kind => kind,
+            },
+            kind => kind.or_else(|error| joined_kind().or(Err(error))),
+        }
     }
 }
 
@@ -324,7 +355,7 @@ mod tests {
             let units = parse_unit_list("units.csv", text).unwrap();
             let units: Vec<_> = units
                 .iter()
-                .map(|row| row.as_ref().unwrap())
+                .map(|row| &row.as_ref().unwrap().description)
                 .map(|unit| (&*unit.callsign, unit.kind))
                 .collect();
             let expected = [("Engine 7", UnitKind::Crew), ("007", UnitKind::Drone)];

@@ -1,4 +1,4 @@
-//! Positions and alerts as CSV, GeoJSON and GPX.
+//! Positions, alerts and messages as CSV, GeoJSON and GPX.
 
 use std::io::{self, Write};
 use std::path::Path;
@@ -17,6 +17,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::gaps::MAX_POSITION_INTERVAL_MS;
+use super::messages::{MESSAGE_COLUMNS, MessageRow};
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Format {
@@ -132,7 +133,23 @@ pub fn write_alerts(format: Format, rows: &[AlertRow], output: &mut dyn Write) -
     }
 }
 
-fn write_csv(columns: &str, rows: &[impl Serialize], output: &mut dyn Write) -> io::Result<()> {
+/// Only a zone has a position, and GPX has no areas, so the caller refuses GPX.
+pub fn write_messages(
+    format: Format,
+    rows: &[MessageRow],
+    output: &mut dyn Write,
+) -> io::Result<()> {
+    match format {
+        Format::Geojson => write_geojson(rows, output),
+        Format::Csv | Format::Gpx => write_csv(MESSAGE_COLUMNS, rows, output),
+    }
+}
+
+pub fn write_csv(
+    columns: &str,
+    rows: impl IntoIterator<Item = impl Serialize>,
+    output: &mut dyn Write,
+) -> io::Result<()> {
     let mut writer = csv::Writer::from_writer(output);
     // The library's own conversion would hide a broken pipe.
     let to_io_error = |error: csv::Error| match error.kind() {
@@ -150,11 +167,13 @@ fn write_csv(columns: &str, rows: &[impl Serialize], output: &mut dyn Write) -> 
     writer.flush()
 }
 
-/// An apostrophe keeps a spreadsheet from running a callsign as a formula.
+/// An apostrophe keeps a spreadsheet from running a callsign or a text as a formula.
 fn format_cell(value: &Value) -> String {
     match value {
         Value::Null => String::new(),
-        Value::String(text) if text.starts_with(['=', '+', '-', '@']) => format!("'{text}"),
+        Value::String(text) if text.trim_start().starts_with(['=', '+', '-', '@']) => {
+            format!("'{text}")
+        }
         Value::String(text) => text.clone(),
         _ => value.to_string(),
     }
@@ -163,10 +182,12 @@ fn format_cell(value: &Value) -> String {
 fn write_geojson(rows: &[impl Serialize], output: &mut dyn Write) -> io::Result<()> {
     write!(output, r#"{{"type":"FeatureCollection","features":["#)?;
     for (index, row) in rows.iter().enumerate() {
-        let properties = serde_json::to_value(row)?;
+        let mut properties = serde_json::to_value(row)?;
+        let shape = (properties.as_object_mut()).and_then(|members| members.remove("geometry"));
         let coordinates = [&properties["longitude_deg"], &properties["latitude_deg"]];
         let geometry = (coordinates[0].is_number())
-            .then(|| json!({"type": "Point", "coordinates": coordinates}));
+            .then(|| json!({"type": "Point", "coordinates": coordinates}))
+            .or(shape);
         let feature = json!({"type": "Feature", "geometry": geometry, "properties": properties});
         write!(output, "{}\n{feature}", if index == 0 { "" } else { "," })?;
     }

@@ -3,11 +3,10 @@
 use std::ops::RangeInclusive;
 
 use firemesh_interop::time::try_format_time;
+pub use firemesh_node::history::export::MAX_POSITION_INTERVAL_MS;
 use firemesh_node::storage::LostEntries;
 use firemesh_types::UnixMs;
 
-/// A longer time without a position is a gap.
-pub const MAX_POSITION_INTERVAL_MS: UnixMs = 10_000;
 /// A node that signs or receives begins a history segment every 10 s.
 pub const MAX_SEGMENT_INTERVAL_MS: UnixMs = 20_000;
 /// The others are only counted.
@@ -58,11 +57,11 @@ pub fn overlaps([from_ms, to_ms]: [UnixMs; 2], times_ms: &RangeInclusive<UnixMs>
     from_ms <= *times_ms.end() && *times_ms.start() <= to_ms
 }
 
-fn compute_length_ms([from_ms, to_ms]: &[UnixMs; 2]) -> UnixMs {
+pub fn compute_length_ms([from_ms, to_ms]: &[UnixMs; 2]) -> UnixMs {
     to_ms.saturating_sub(*from_ms)
 }
 
-fn describe_times(times_ms: [UnixMs; 2]) -> String {
+pub fn describe_times(times_ms: [UnixMs; 2]) -> String {
     let [from, to] = times_ms.map(|time_ms| try_format_time(time_ms).unwrap_or("?".to_owned()));
     format!("from {from} to {to}")
 }

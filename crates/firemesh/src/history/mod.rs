@@ -1,7 +1,9 @@
-//! `firemesh history`: exports a unit's positions, or the alert log, from a state directory.
+//! `firemesh history`: exports a unit's positions, the alert log or the messages, from a state directory.
 
 mod formats;
 mod gaps;
+mod incident;
+mod messages;
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
@@ -15,6 +17,7 @@ use firemesh_log::Roster;
 use firemesh_node::alert_log::read_alert_log;
 use firemesh_node::alerts::AlertTransition;
 use firemesh_node::config::NodeConfig;
+use firemesh_node::history::export::ROSTER_FILE_NAME;
 use firemesh_node::history::{HistoryReader, PositionQuery};
 use firemesh_node::storage::AlertLosses;
 use firemesh_types::{UnitProfile, UnixMs};
@@ -25,17 +28,22 @@ use self::gaps::{
     MAX_POSITION_INTERVAL_MS, MAX_SEGMENT_INTERVAL_MS, find_gaps, overlaps, print_gaps,
     print_lost_entries,
 };
+pub use self::incident::{IncidentCommand, run_incident_command};
+use self::messages::list_message_rows;
 use crate::io::ignore_broken_pipe;
 use crate::unit_name::find_unit;
 
 #[derive(clap::Args)]
 pub struct HistoryArguments {
     /// The unit's callsign or id.
-    #[arg(required_unless_present = "alerts")]
+    #[arg(required_unless_present_any = ["alerts", "messages"])]
     unit: Option<String>,
     /// Export the alerts that were raised and cleared, instead of positions.
     #[arg(long)]
     alerts: bool,
+    /// Export the emergencies, duty states, orders, texts and receipts, instead of positions.
+    #[arg(long, conflicts_with = "alerts")]
+    messages: bool,
     /// An RFC 3339 time, or a duration such as 2h30m before the end of the history [default: the oldest held].
     #[arg(long, value_name = "TIME", value_parser = parse_time_argument)]
     from: Option<TimeArgument>,
@@ -54,6 +62,9 @@ pub struct HistoryArguments {
     /// The node's configuration, which names its roster and state directory.
     #[arg(long, value_name = "FILE", default_value = "node.toml")]
     config: PathBuf,
+    /// Read the directory that `firemesh incident verify --extract` has created, instead of a node's.
+    #[arg(long, value_name = "DIRECTORY", conflicts_with = "config")]
+    extracted: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy)]
@@ -63,13 +74,17 @@ enum TimeArgument {
 }
 
 pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> {
-    let config = NodeConfig::load(&arguments.config)?;
-    let describe_roster_error = || format!("cannot read {}", config.roster_file.display());
-    let roster = fs::read(&config.roster_file).with_context(describe_roster_error)?;
+    let (roster_file, state_directory) = match &arguments.extracted {
+        Some(path) => (path.join(ROSTER_FILE_NAME), path.clone()),
+        None => NodeConfig::load(&arguments.config)
+            .map(|config| (config.roster_file, config.state_directory))?,
+    };
+    let describe_roster_error = || format!("cannot read {}", roster_file.display());
+    let roster = fs::read(&roster_file).with_context(describe_roster_error)?;
     let roster = Roster::decode(&roster).with_context(describe_roster_error)?;
-    let describe_state_error = || format!("cannot read {}", config.state_directory.display());
+    let describe_state_error = || format!("cannot read {}", state_directory.display());
     let mut reader =
-        HistoryReader::open(&config.state_directory, &roster).with_context(describe_state_error)?;
+        HistoryReader::open(&state_directory, &roster).with_context(describe_state_error)?;
     reader.includes_abandoned = arguments.include_abandoned;
     let resolve_time = |argument, default_ms| match argument {
         None => Ok(default_ms),
@@ -90,7 +105,7 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
     };
     let unit = arguments.unit.as_deref().map(find_profile).transpose()?;
 
-    if let Some(unit) = unit.filter(|_| !arguments.alerts) {
+    if let Some(unit) = unit.filter(|_| !arguments.alerts && !arguments.messages) {
         let start_ms = arguments.from.map(|_| *times_ms.start());
         let end_ms = (arguments.to.map(|_| *times_ms.end())).or(reader.get_end_time_ms());
         let query = PositionQuery {
@@ -133,14 +148,33 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
         print_omission(positions.invalid_count, "bundles with an invalid signature");
         return Ok(ExitCode::from(u8::from(positions.invalid_count > 0)));
     }
-    let is_selected = |transition: &_| is_alert_selected(transition, unit, &times_ms);
-    let (transitions, unreadable_count) =
-        read_alert_log(&config.state_directory, is_selected).with_context(describe_state_error)?;
-    let rows = Vec::from_iter(transitions.iter().map(AlertRow::new));
-    write_output(arguments, |format, output| {
-        formats::write_alerts(format, &rows, output)
-    })?;
-    print_omission(unreadable_count, "unreadable lines of the alert log");
+    let (row_count, invalid_count) = if arguments.messages {
+        ensure!(
+            !matches!(select_format(arguments), Format::Gpx),
+            "the format of messages is csv or geojson"
+        );
+        let log = reader.read_messages().with_context(describe_state_error)?;
+        let unit = unit.map(|profile| profile.unit);
+        let rows = list_message_rows(&reader, &log.messages, unit, &times_ms);
+        write_output(arguments, |format, output| {
+            formats::write_messages(format, &rows, output)
+        })?;
+        print_omission(
+            log.invalid_count,
+            "messages that are damaged or do not verify",
+        );
+        (rows.len(), log.invalid_count)
+    } else {
+        let is_selected = |transition: &_| is_alert_selected(transition, unit, &times_ms);
+        let (transitions, unreadable_count) =
+            read_alert_log(&state_directory, is_selected).with_context(describe_state_error)?;
+        let rows = Vec::from_iter(transitions.iter().map(AlertRow::new));
+        write_output(arguments, |format, output| {
+            formats::write_alerts(format, &rows, output)
+        })?;
+        print_omission(unreadable_count, "unreadable lines of the alert log");
+        (rows.len(), 0)
+    };
     let segment_times_ms =
         (reader.list_segment_times_ms(UnixMs::MAX)).with_context(describe_state_error)?;
     let mut idle_gaps = find_gaps(segment_times_ms, MAX_SEGMENT_INTERVAL_MS);
@@ -149,14 +183,15 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
         idle_gaps,
         "the node was off or stored no position for most of the time",
     );
-    let losses = AlertLosses::read(&config.state_directory).with_context(describe_state_error)?;
+    let losses = AlertLosses::read(&state_directory).with_context(describe_state_error)?;
     let has_expired =
         print_lost_entries(losses.expired, &times_ms, "the oldest files were removed");
     let has_unwritten =
         print_lost_entries(losses.unwritten, &times_ms, "the disk did not take them");
     // Without --from, the range starts with the oldest held entry.
-    let is_incomplete =
-        has_unwritten || has_expired && (arguments.from.is_some() || rows.is_empty());
+    let is_incomplete = invalid_count > 0
+        || has_unwritten
+        || has_expired && (arguments.from.is_some() || row_count == 0);
     Ok(ExitCode::from(u8::from(is_incomplete)))
 }
 
@@ -170,13 +205,17 @@ fn is_alert_selected(
         && unit.is_none_or(|unit| transition.alert.unit_ids.contains(&unit.unit))
 }
 
+fn select_format(arguments: &HistoryArguments) -> Format {
+    (arguments.format)
+        .or_else(|| Format::from_extension(arguments.output.as_ref()?))
+        .unwrap_or(Format::Csv)
+}
+
 fn write_output(
     arguments: &HistoryArguments,
     write: impl FnOnce(Format, &mut dyn Write) -> io::Result<()>,
 ) -> anyhow::Result<()> {
-    let format = (arguments.format)
-        .or_else(|| Format::from_extension(arguments.output.as_ref()?))
-        .unwrap_or(Format::Csv);
+    let format = select_format(arguments);
     let write_buffered = |output: &mut dyn Write| {
         let mut output = BufWriter::new(output);
         write(format, &mut output).and_then(|()| output.flush())

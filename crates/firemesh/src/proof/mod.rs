@@ -6,6 +6,8 @@ use std::process::ExitCode;
 
 use clap::Subcommand;
 
+pub use self::verify::parse_public_key;
+
 #[derive(Subcommand)]
 pub enum ProofCommand {
     /// Save a running node's proof against a unit.

@@ -73,7 +73,7 @@ pub fn verify_proof(arguments: &VerifyArguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn parse_public_key(text: &str) -> Result<[u8; 32], hex::FromHexError> {
+pub fn parse_public_key(text: &str) -> Result<[u8; 32], hex::FromHexError> {
     FromHex::from_hex(text.trim())
 }
 

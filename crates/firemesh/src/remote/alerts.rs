@@ -20,7 +20,7 @@ pub fn format_alerts(report: &AlertReport) -> String {
                     format_degrees(alert.latitude_deg),
                     format_degrees(alert.longitude_deg),
                     format_age(alert.position_age_ms),
-                    alert.describe_details(),
+                    escape_controls(&alert.describe_details()),
                 ]
             });
             vec![format_table(&HEADER, rows, 2..5)]

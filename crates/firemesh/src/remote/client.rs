@@ -8,6 +8,7 @@ use clap::Args;
 use firemesh_node::api::{
     DEFAULT_LISTEN_ADDRESS, ErrorBody, RECORD_FILE_CONTENT_TYPE, read_token_file,
 };
+use serde::Serialize;
 use ureq::AsSendBody;
 use ureq::http::{Request, header, request};
 
@@ -46,6 +47,14 @@ impl NodeClient {
             .header(header::EXPECT, "100-continue")
             .header(header::CONTENT_TYPE, RECORD_FILE_CONTENT_TYPE);
         self.send_request(request, "/v1/records", records)
+    }
+
+    pub fn post_json(&self, path: &str, body: &impl Serialize) -> anyhow::Result<Vec<u8>> {
+        let request = Request::builder()
+            .method("POST")
+            .header(header::EXPECT, "100-continue")
+            .header(header::CONTENT_TYPE, "application/json");
+        self.send_request(request, path, serde_json::to_vec(body)?)
     }
 
     fn send_request(

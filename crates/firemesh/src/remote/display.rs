@@ -8,6 +8,10 @@ use comfy_table::{CellAlignment, Table, presets};
 use firemesh_interop::time::try_format_time;
 use firemesh_node::alerts::{AlertKind, AlertReport};
 use firemesh_node::api::{Condition, Picture, Status, to_variant_name};
+use firemesh_node::history::fill::FillStatus;
+use firemesh_types::{BackhaulStatus, SecondRadioStatus, TimeOrigin};
+
+use super::message_display::format_assignment;
 
 const UNKNOWN: &str = "unknown";
 const PICTURE_HEADER: [&str; 11] = [
@@ -29,6 +33,9 @@ pub fn format_status(status: &Status) -> String {
     let (mesh, protocol) = (&status.mesh, &status.mesh.protocol);
     let callsign = escape_controls(status.callsign.as_deref().unwrap_or(UNKNOWN));
     let mut time = status.time.as_deref().unwrap_or(UNKNOWN).to_owned();
+    if status.time_source == Some(TimeOrigin::Neighbours) {
+        time += " (from the neighbours)";
+    }
     if protocol.has_time_conflict {
         time += " (the receiver or the neighbours contradict it)";
     }
@@ -48,6 +55,14 @@ pub fn format_status(status: &Status) -> String {
             ""
         }
     );
+    if let Some(thinning) = protocol.thinning {
+        airtime += &format!(
+            "; thinning: {} units and {} relays exceed the channel, so units over 1.5 km away update every {} s",
+            thinning.unit_count,
+            thinning.forwarder_count,
+            f64::from(thinning.far_interval_ms) / 1000.0
+        );
+    }
     if let Some(repeater) = &mesh.broadcast_repeater {
         airtime += &format!(
             "; the radio repeats every broadcast ({})",
@@ -128,17 +143,74 @@ pub fn format_status(status: &Status) -> String {
     let source_problem = (status.position_source.as_ref())
         .and_then(|source| Some(("Source problem", escape_controls(source.problem.as_ref()?))));
     let output_problems = status.outputs.iter().filter_map(|output| {
-        let text = format!("{}: {}", output.name, output.problem.as_ref()?);
-        Some(("Output problem", escape_controls(&text)))
+        let (label, state) = match &output.problem {
+            Some(problem) => ("Output problem", problem.as_str()),
+            None => output.is_connected?.then_some(("Output", "connected"))?,
+        };
+        Some((label, escape_controls(&format!("{}: {state}", output.name))))
     });
     let problems = source_problem.into_iter().chain(output_problems);
     let lines = (rows
         .into_iter()
+        .chain(protocol.second_radio.iter().map(format_second_radio))
+        .chain(protocol.backhaul.iter().flat_map(list_backhaul_rows))
+        .chain(
+            status
+                .history_fill
+                .map(|fill| ("History", describe_fill(fill))),
+        )
         .chain(problems)
         .chain(faults)
         .chain(conflict))
     .map(|(name, value)| format!("{name:<16}{value}"));
     Vec::from_iter(lines).join("\n")
+}
+
+fn describe_fill(fill: FillStatus) -> String {
+    let state = match fill.pending_window_count {
+        _ if fill.is_complete => "has all that the connected peers hold".to_owned(),
+        0 => "waits for a peer".to_owned(),
+        count => format!("{} s left to compare or fetch", 10 * count),
+    };
+    format!(
+        "{state}; filled {} bundles and {} messages, refused {}",
+        fill.bundle_count, fill.message_count, fill.invalid_count
+    )
+}
+
+fn format_second_radio(radio: &SecondRadioStatus) -> (&'static str, String) {
+    let loss =
+        (radio.frame_loss).map_or(UNKNOWN.to_owned(), |loss| format!("{:.1}%", 100.0 * loss));
+    let health = format!(
+        "{} relays heard, frame loss {loss}, airtime {:.1}% sent, {} bundles imported",
+        radio.heard_relay_count,
+        100.0 * radio.sent_airtime_fraction,
+        radio.sent_import_count
+    );
+    let net = radio.net.as_deref().unwrap_or("unnamed net");
+    let state = radio.radio_problem.as_ref().unwrap_or(&health);
+    ("Second radio", escape_controls(&format!("{net}: {state}")))
+}
+
+fn list_backhaul_rows(backhaul: &BackhaulStatus) -> Vec<(&'static str, String)> {
+    let peers = backhaul.peers.iter().map(|peer| {
+        let round_trip = peer
+            .round_trip_ms
+            .map_or(UNKNOWN.to_owned(), |time_ms| format!("{time_ms} ms"));
+        let congestion = if peer.is_congested { ", congested" } else { "" };
+        let callsign = escape_controls(&peer.callsign);
+        (
+            "Backhaul peer",
+            format!("{callsign}, round trip {round_trip}{congestion}"),
+        )
+    });
+    let hubs = backhaul.hubs.iter().map(|hub| {
+        let state = hub.problem.as_deref().unwrap_or("connected");
+        ("Hub", escape_controls(&format!("{}: {state}", hub.address)))
+    });
+    let (sent_count, skipped_count) = (backhaul.sent_import_count, backhaul.skipped_import_count);
+    let imports = format!("{sent_count} bundles put on the radio, {skipped_count} left out");
+    hubs.chain(peers).chain([("Imports", imports)]).collect()
 }
 
 /// Lists first the units with alerts, then those that are not live, then the oldest positions.
@@ -195,6 +267,12 @@ pub fn format_picture(picture: &Picture, report: &AlertReport) -> String {
         let most_urgent_kind = alert_kinds.get(id).map(|kinds| kinds[0]);
         (most_urgent_kind.is_none(), most_urgent_kind, *order)
     });
+    let mut assignments = BTreeMap::from_iter(
+        (picture.iter_assignments()).map(|(id, _, assignment)| (id, format_assignment(assignment))),
+    );
+    assignments.retain(|_, text| !text.is_empty());
+    let mut header = PICTURE_HEADER.to_vec();
+    header.extend(Some("ASSIGNMENT").filter(|_| !assignments.is_empty()));
     let rows = rows.into_iter().map(|(id, _, mut cells)| {
         let mut kinds = alert_kinds.remove(&id).unwrap_or_default();
         kinds.dedup();
@@ -203,9 +281,10 @@ pub fn format_picture(picture: &Picture, report: &AlertReport) -> String {
             .map(|kind| to_variant_name(kind).to_uppercase());
         cells.resize(NUMERIC_COLUMNS.end, String::new());
         cells.push(Vec::from_iter(names).join(", "));
+        cells.extend(assignments.remove(&id));
         cells
     });
-    let table = format_table(&PICTURE_HEADER, rows, NUMERIC_COLUMNS);
+    let table = format_table(&header, rows, NUMERIC_COLUMNS);
     let reports = (picture.retired_key_reports.iter()).map(|report| {
         format!(
             "\n{} has an unconfirmed later report under its retired key: {:.5}, {:.5}, age {}.",
@@ -235,7 +314,7 @@ pub fn format_table(
     table.trim_fmt()
 }
 
-fn format_condition(condition: Condition) -> String {
+pub fn format_condition(condition: Condition) -> String {
     let name = to_variant_name(&condition);
     if condition == Condition::Live {
         name

@@ -2,7 +2,11 @@
 
 mod alerts;
 mod client;
-mod display;
+pub mod display;
+mod fleet;
+mod message_display;
+mod messages;
+mod zones;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -18,6 +22,8 @@ use firemesh_types::UnitId;
 use serde::de::DeserializeOwned;
 
 pub use self::client::NodeClient;
+pub use self::messages::{MessageCommand, run_message_command};
+pub use self::zones::{ZoneCommand, run_zone_command};
 use crate::io::{ignore_broken_pipe, read_file_prefix};
 use crate::unit_name;
 
@@ -67,6 +73,13 @@ pub fn show_picture(arguments: &ShowArguments) -> anyhow::Result<ExitCode> {
         let mut lines = vec![display::format_picture(picture, &report)];
         lines.extend(alerts::list_limitations(&report));
         Ok(lines.join("\n"))
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn show_fleet(arguments: &ShowArguments) -> anyhow::Result<ExitCode> {
+    show_resource(arguments, "/v1/fleet", |fleet| {
+        Ok(fleet::format_fleet(fleet))
     })?;
     Ok(ExitCode::SUCCESS)
 }
@@ -139,19 +152,20 @@ fn show_resource<T: DeserializeOwned>(
     Ok(resource)
 }
 
-fn parse_response<T: DeserializeOwned>(response: &[u8]) -> anyhow::Result<T> {
+pub fn parse_response<T: DeserializeOwned>(response: &[u8]) -> anyhow::Result<T> {
     serde_json::from_slice(response)
         .context("the response is not from this version of the firemesh API")
 }
 
+/// A callsign or an id precedes a name that command has given.
 fn find_unit(picture: &Picture, name: &str) -> anyhow::Result<UnitId> {
-    let positioned = picture.units.iter().map(|unit| (unit.id, &unit.callsign));
-    let others = (picture.units_without_position.iter()).map(|unit| (unit.id, &unit.callsign));
-    let units = positioned.chain(others);
-    unit_name::find_unit(units.map(|(id, callsign)| (id, &**callsign, id)), name)
+    let callsigns = (picture.iter_assignments()).map(|(id, callsign, _)| (id, callsign, id));
+    let names = (picture.iter_assignments())
+        .filter_map(|(id, _, assignment)| Some((id, assignment.name.as_deref()?, id)));
+    unit_name::find_unit(callsigns, name).or_else(|_| unit_name::find_unit(names, name))
 }
 
-fn print_text(text: &str) -> anyhow::Result<ExitCode> {
+pub fn print_text(text: &str) -> anyhow::Result<ExitCode> {
     ignore_broken_pipe(writeln!(io::stdout(), "{text}"))?;
     Ok(ExitCode::SUCCESS)
 }

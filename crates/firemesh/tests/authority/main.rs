@@ -159,9 +159,9 @@ fn list_epochs_of_replacement(commands: &[&str]) -> Vec<u32> {
 fn rotation_of_a_revoked_unit_carries_the_hop_key_that_locks_it_out() {
     assert_eq!(list_epochs_of_replacement(&["revoke ca A"]), [1]);
     let commands = [
-        "rotate ca B --at 2100-01-01T00:00:00Z",
+        "rotate ca B --hop-key-at 2100-01-01T00:00:00Z",
         "revoke ca A --at 2099-01-01T00:00:00Z",
-        "rotate ca C --at 2100-01-02T00:00:00Z",
+        "rotate ca C --hop-key-at 2100-01-02T00:00:00Z",
     ];
     assert_eq!(list_epochs_of_replacement(&commands), [2]);
 }
@@ -171,16 +171,14 @@ fn rotation_of_a_revoked_unit_carries_no_hop_key_of_another_change() {
     for command in [
         "rotate ca B",
         "revoke ca B",
-        "rotate ca B --at 2100-01-01T00:00:00Z",
+        "rotate ca B --hop-key-at 2100-01-01T00:00:00Z",
     ] {
         let epochs = list_epochs_of_replacement(&["revoke ca A", command]);
         assert_eq!(epochs, [1], "{command}");
     }
 }
 
-/// The known issue "A skipped revocation file".
 #[test]
-#[should_panic(expected = "the file has no hop key")]
 fn rotation_of_a_revoked_unit_carries_a_hop_key_that_an_unsubmitted_one_supersedes() {
     let commands = ["revoke ca A --at 2100-01-01T00:00:00Z", "rotate ca B"];
     let epochs = list_epochs_of_replacement(&commands);
@@ -224,23 +222,29 @@ fn value_that_no_node_starts_with_is_refused_with_its_line() {
 }
 
 #[test]
-fn rotation_cannot_be_scheduled_behind_a_pending_one() {
+fn rotation_cannot_be_scheduled() {
+    let workspace = Workspace::with_authority();
+    workspace.write_file("units.csv", "A,crew\n");
+    workspace.run_command(0, "authority enroll ca units.csv");
+    let text = workspace.run_command(2, "authority rotate ca A --at 2100-01-02T00:00:00Z");
+    assert!(text.contains("--hop-key-at"), "{text}");
+    workspace.run_command(0, "authority rotate ca A --at 2020-01-01T00:00:00Z");
+}
+
+#[test]
+fn file_with_a_hop_key_carries_a_skipped_rotation() {
     let workspace = Workspace::with_authority();
     workspace.write_file("units.csv", "A,crew\nB,crew\n");
     workspace.run_command(0, "authority enroll ca units.csv");
-    workspace.run_command(0, "authority rotate ca A --at 2100-01-02T00:00:00Z");
-    let text = workspace.run_command(2, "authority rotate ca A B --at 2100-01-03T00:00:00Z");
+    workspace.run_command(0, "authority rotate ca A --output skipped");
+    workspace.run_command(0, "authority revoke ca B --output last");
+    let identity = Identity::decode(&workspace.read_file("skipped/0000-a/identity.key")).unwrap();
+    let records = decode_record_file(&workspace.read_file("last/records.bin"), &identity.incident);
     assert!(
-        text.contains("\"A\" already changes its keys at 2100-01-02"),
-        "{text}"
+        records
+            .unwrap()
+            .contains(&Record::Certificate(identity.certificate))
     );
-    for arguments in [
-        "B --at 2100-01-03T00:00:00Z",
-        "A --at 2100-01-01T00:00:00Z",
-        "A",
-    ] {
-        workspace.run_command(0, &format!("authority rotate ca {arguments}"));
-    }
 }
 
 #[test]
@@ -439,9 +443,10 @@ fn version_2_identity_and_authority_still_open() {
     let lost = Identity::decode(&workspace.read_file("lost/0004-lost/identity.key")).unwrap();
     let records = workspace.read_file("revocation/records.bin");
     let records = decode_record_file(&records, &identity.incident).unwrap();
-    // The file repeats the revocation that the fixture has.
+    // The file repeats the revocation and the rotation that the fixture has.
     let [
         Record::Revocation(_),
+        Record::Certificate(_),
         Record::Revocation(_),
         Record::HopKey(chunk),
     ] = &records[..]

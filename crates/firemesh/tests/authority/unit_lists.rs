@@ -1,7 +1,9 @@
 //! Unit lists as people keep them.
 
+use firemesh_log::{Identity, Record, Roster, decode_record_file};
 use firemesh_node::config::NodeConfig;
 use firemesh_node::position::PositionConfig;
+use firemesh_types::UnitKind;
 
 use crate::Workspace;
 
@@ -14,14 +16,14 @@ fn every_faulty_row_is_reported_at_once() {
     workspace.write_file(
         "units.csv",
         format!(
-            "Call Sign,Type\nC1,Type 2IA Hand Crew\nH1,Helicopter\n,Engine\nc1,Boat\n\
+            "Call Sign,Type\nC1,Type 2IA Hand Crew\nH1,Fixed Wing\n,Engine\nc1,Boat\n\
              {long_callsign},Brush Truck\nK1,Engine\nD1,Division Supervisor\n"
         ),
     );
     let text = workspace.run_command(2, "authority enroll ca units.csv");
     let expected_lines = [
         "rows to correct: 5",
-        "units.csv:3: kind is \"Helicopter\"; that may be a crewed aircraft",
+        "units.csv:3: kind is \"Fixed Wing\"; write aircraft for a crewed aircraft",
         "units.csv:4: callsign is empty",
         "units.csv:5: callsign \"c1\" is also on line 2, and kind is \"Boat\"",
         "units.csv:6: callsign \"xxx",
@@ -105,4 +107,73 @@ fn list_of_the_largest_size_is_read_within_a_processor_limit() {
         format!("callsign,kind,note\na,crew,\"{note}\"\n"),
     );
     workspace.run_limited_command("-t 10", 0, "authority enroll ca units.csv");
+}
+
+#[test]
+fn kinds_roles_and_divisions_are_certified_and_rotation_changes_only_what_it_is_given() {
+    let workspace = Workspace::with_authority();
+    let (callsign, division) = ("c".repeat(64), "d".repeat(64));
+    workspace.write_file(
+        "units.csv",
+        format!(
+            "Call Sign,Kind,Type,Role,Division,Mesh Net\nICP,Viewer,,COMMAND ,\nR1,Repeater,,,A\n\
+             H1,Aircraft,Type 2 Helicopter,Pilot,\nK1,Aircraft,UAS,,B\nE7,crew,,Sawyer,\n\
+             {callsign},crew,,command,{division},North-Ridge-Fire\n"
+        ),
+    );
+    let text = workspace.run_command(0, "authority enroll ca units.csv --output first");
+    assert!(text.contains("command role (2): ICP, ccc"), "{text}");
+    let roster = Roster::decode(&workspace.read_file("first/roster.bin")).unwrap();
+    let certified = Vec::from_iter((roster.certificates.iter()).map(|certificate| {
+        (
+            certificate.kind,
+            certificate.has_command_role(),
+            certificate.division.as_deref(),
+        )
+    }));
+    let expected = [
+        (UnitKind::Viewer, true, None),
+        (UnitKind::Repeater, false, Some("A")),
+        (UnitKind::Aircraft, false, None),
+        (UnitKind::Drone, false, Some("B")),
+        (UnitKind::Crew, false, None),
+        (UnitKind::Crew, true, Some(&*division)),
+    ];
+    assert_eq!(certified, expected);
+    let nets = [0, 5].map(|index| roster.certificates[index].net.as_deref());
+    assert_eq!(nets, [None, Some("north-ridge-fire")]);
+    let records = decode_record_file(&workspace.read_file("first/records.bin"), &roster.incident);
+    for record in records.unwrap() {
+        let bytes = record.encode();
+        assert!(bytes.len() < 700);
+        assert_eq!(Record::decode(&bytes, &roster.incident), Ok(record));
+    }
+
+    for (index, (arguments, kind, has_role)) in [
+        (" --role command", UnitKind::Drone, true),
+        (" --kind repeater --net East", UnitKind::Repeater, true),
+        ("", UnitKind::Repeater, true),
+        (" --role none", UnitKind::Repeater, false),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        workspace.run_command(
+            0,
+            &format!("authority rotate ca K1 --output r{index}{arguments}"),
+        );
+        let bytes = workspace.read_file(&format!("r{index}/0003-k1/identity.key"));
+        let certificate = Identity::decode(&bytes).unwrap().certificate;
+        assert_eq!(
+            (certificate.kind, certificate.has_command_role()),
+            (kind, has_role)
+        );
+        assert_eq!(certificate.division.as_deref(), Some("B"));
+    }
+    let text = workspace.run_command(0, "authority list ca");
+    assert!(text.contains("K1  (division B)  (net east)"), "{text}");
+    assert!(
+        text.contains("ICP  (command role)") && text.contains("R1  (division A)"),
+        "{text}"
+    );
 }

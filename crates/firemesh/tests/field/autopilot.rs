@@ -7,11 +7,20 @@ use firemesh_node::clock::read_wall_clock_ms;
 use firemesh_types::UnixMs;
 use mavlink::MavHeader;
 use mavlink::dialects::common::{
-    GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GpsFixType, SYSTEM_TIME_DATA,
+    EXTENDED_SYS_STATE_DATA, GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GpsFixType,
+    HEARTBEAT_DATA, MavLandedState, MavModeFlag, MavSeverity, STATUSTEXT_DATA, SYS_STATUS_DATA,
+    SYSTEM_TIME_DATA,
 };
 
 use crate::fleet::{Fleet, MAVLINK_PORT, Node};
 use crate::receiver::sleep_until_next_epoch;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum FlightState {
+    Flying,
+    Crashing,
+    OnGround,
+}
 
 pub struct Autopilot {
     socket: UdpSocket,
@@ -34,6 +43,58 @@ pub fn start_drone(fleet: &Fleet) -> (Node, Autopilot) {
 impl Autopilot {
     /// Waits for the next 5 Hz epoch, and reports a flight east at 5 m/s that climbs at 2.5 m/s.
     pub fn send_epoch(&self, node: &Node, clock_error_ms: i64) {
+        self.send_messages(node, clock_error_ms, [500, -250], Vec::new());
+    }
+
+    /// As `send_epoch`, at rest and with the charge of the battery.
+    pub fn send_battery(&self, node: &Node, battery_remaining: i8) {
+        let status = MavMessage::SYS_STATUS(SYS_STATUS_DATA {
+            battery_remaining,
+            ..Default::default()
+        });
+        self.send_messages(node, 0, [0, 0], vec![status]);
+    }
+
+    /// As `send_epoch`, at rest.
+    pub fn send_flight_state(&self, node: &Node, state: FlightState) {
+        let (base_mode, landed_state) = match state {
+            FlightState::OnGround => (
+                MavModeFlag::empty(),
+                MavLandedState::MAV_LANDED_STATE_ON_GROUND,
+            ),
+            _ => (
+                MavModeFlag::MAV_MODE_FLAG_SAFETY_ARMED,
+                MavLandedState::MAV_LANDED_STATE_IN_AIR,
+            ),
+        };
+        let mut messages = vec![
+            MavMessage::HEARTBEAT(HEARTBEAT_DATA {
+                base_mode,
+                ..Default::default()
+            }),
+            MavMessage::EXTENDED_SYS_STATE(EXTENDED_SYS_STATE_DATA {
+                landed_state,
+                ..Default::default()
+            }),
+        ];
+        messages.extend((state == FlightState::Crashing).then(|| {
+            MavMessage::STATUSTEXT(STATUSTEXT_DATA {
+                severity: MavSeverity::MAV_SEVERITY_EMERGENCY,
+                text: "Crash: Disarming".into(),
+                ..Default::default()
+            })
+        }));
+        self.send_messages(node, 0, [0, 0], messages);
+    }
+
+    /// `vy` is east and `vz` down, in cm/s.
+    fn send_messages(
+        &self,
+        node: &Node,
+        clock_error_ms: i64,
+        [vy, vz]: [i16; 2],
+        extra_messages: Vec<MavMessage>,
+    ) {
         let time_ms = sleep_until_next_epoch(200);
         let time_boot_ms = (time_ms - self.boot_time_ms) as u32;
         let status = MavMessage::GPS_RAW_INT(GPS_RAW_INT_DATA {
@@ -50,8 +111,8 @@ impl Autopilot {
             lat: 440_680_000,
             lon: -1_213_000_000,
             alt: 1_200_000,
-            vy: 500,
-            vz: -250,
+            vy,
+            vz,
             ..GLOBAL_POSITION_INT_DATA::default()
         });
         let header = MavHeader {
@@ -60,7 +121,7 @@ impl Autopilot {
             sequence: 0,
         };
         let mut datagram = Vec::new();
-        for message in [status, clock, position] {
+        for message in [status, clock, position].into_iter().chain(extra_messages) {
             mavlink::write_v2_msg(&mut datagram, header, &message).unwrap();
         }
         (self.socket.send_to(&datagram, (node.host, MAVLINK_PORT))).unwrap();

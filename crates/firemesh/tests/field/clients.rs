@@ -12,7 +12,7 @@ use firemesh_node::clock::read_wall_clock_ms;
 use firemesh_types::UnixMs;
 use mavlink::dialects::common::ADSB_VEHICLE_DATA;
 
-use crate::fleet::{COT_PORT, Node};
+use crate::fleet::{COT_PORT, Node, STARTUP_TIMEOUT};
 
 const EVENT_END: &[u8] = b"</event>";
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,13 +42,26 @@ impl CotClient {
     }
 
     pub fn read_event_of(&mut self, uid: &str) -> CotEvent {
-        let deadline = Instant::now() + READ_TIMEOUT;
+        self.read_matching_event(uid, READ_TIMEOUT, |event| event.get_attribute("uid") == uid)
+    }
+
+    pub fn read_event_with(&mut self, text: &str) -> CotEvent {
+        self.read_matching_event(text, STARTUP_TIMEOUT, |event| event.0.contains(text))
+    }
+
+    fn read_matching_event(
+        &mut self,
+        description: &str,
+        timeout: Duration,
+        is_match: impl Fn(&CotEvent) -> bool,
+    ) -> CotEvent {
+        let deadline = Instant::now() + timeout;
         loop {
             let event = self.read_event();
-            if event.get_attribute("uid") == uid {
+            if is_match(&event) {
                 return event;
             }
-            assert!(Instant::now() < deadline, "no event has uid {uid}");
+            assert!(Instant::now() < deadline, "no event has {description}");
         }
     }
 }

@@ -86,7 +86,7 @@ fn drone_whose_autopilot_clock_is_off_is_shown_on_the_time_of_its_receiver() {
 fn signing_resumes_after_a_key_change_under_a_time_that_was_an_hour_ahead() {
     // The second key is not due yet under the corrected time, so the old key signs again.
     let later_time = jiff::Timestamp::now() + Duration::from_secs(1800);
-    for (option, expected_epoch) in [(String::new(), 1), (format!(" --at {later_time}"), 0)] {
+    for (first_time, expected_epoch) in [(None, 1), (Some(later_time), 0)] {
         let fleet = Fleet::enroll();
         let receivers = [4.0, 4.1].map(Receiver::start_stationary);
         receivers[0].set_script(|time_ms| format_epoch(time_ms + HOUR_MS, 4.0));
@@ -94,9 +94,10 @@ fn signing_resumes_after_a_key_change_under_a_time_that_was_an_hour_ahead() {
         let bravo = fleet.start_node("units/0001-bravo", &receivers[1]);
         alpha.wait_until_live("Alpha");
         std::thread::sleep(Duration::from_secs(3));
-        fleet.run_command(&format!(
-            "authority rotate authority Alpha --output new{option}"
-        ));
+        match first_time {
+            Some(time) => fleet.schedule_rotation(time, "new"),
+            None => _ = fleet.run_command("authority rotate authority Alpha --output new"),
+        }
         alpha.install_identity(&fleet.get_path("new/0000-alpha/identity.key"));
         alpha.wait_for_unit("Alpha", STARTUP_TIMEOUT, |unit| unit.key_epoch == 1);
 
@@ -128,7 +129,7 @@ fn stored_update_keeps_its_age_when_the_receiver_is_corrected_between_two_starts
     std::thread::sleep(Duration::from_secs(8));
     let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
     let unit = alpha.wait_for_unit("Bravo", STARTUP_TIMEOUT, |unit| unit.age_ms.is_some());
-    let fix_time_ms = parse_time(unit.fix_time.as_ref().unwrap()).unwrap();
+    let fix_time_ms = read_wall_clock_ms() - unit.age_ms.unwrap() as i64;
     // The source's delay may differ between the starts.
     assert!(fix_time_ms <= stopped_ms + 2000, "{unit:?}");
 }
@@ -151,6 +152,24 @@ fn epochs_that_waited_while_the_node_was_stopped_do_not_set_its_time() {
     receiver.set_script(|time_ms| format_epoch(time_ms, 4.0));
     alpha.wait_until_live("Alpha");
     check_times(&alpha);
+}
+
+#[test]
+fn node_without_gnss_time_takes_its_neighbours_and_raises_alerts() {
+    let fleet = Fleet::enroll();
+    let receivers = [Receiver::start_stationary(4.0), Receiver::start_silent()];
+    let alpha = fleet.start_node("units/0000-alpha", &receivers[0]);
+    let charlie = fleet.start_node("units/0002-charlie", &receivers[1]);
+    charlie.wait_until_live("Alpha");
+    check_times(&charlie);
+    let (_, status) = fleet.run_node_command("status", &charlie);
+    assert!(status.contains("(from the neighbours)"), "{status}");
+    drop(alpha);
+    wait_until("Alpha is overdue", STARTUP_TIMEOUT, || {
+        let alerts = charlie.get_json("/v1/alerts")["alerts"].take();
+        let is_overdue = |alert: &serde_json::Value| alert["id"] == "overdue-0";
+        alerts.as_array()?.iter().any(is_overdue).then_some(())
+    });
 }
 
 fn play_clock_fault(skew_ms: i64, is_skewed_at_start: bool) {

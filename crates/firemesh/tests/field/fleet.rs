@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -10,7 +11,11 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use firemesh_log::{Authority, Record, encode_record_file};
 use firemesh_node::api::{Condition, Picture, Unit};
+use firemesh_types::UnitId;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -31,6 +36,8 @@ pub struct Fleet {
     connected_hosts: Arc<Mutex<BTreeSet<IpAddr>>>,
     /// It receives, and the hub drops what it sends.
     pub mute_host: Arc<Mutex<Option<IpAddr>>>,
+    /// It receives one datagram in four.
+    pub lossy_host: Arc<Mutex<Option<IpAddr>>>,
 }
 
 pub struct Node {
@@ -42,32 +49,73 @@ pub struct Node {
 impl Fleet {
     /// Enrols the drones Alpha and Bravo and the crew Charlie.
     pub fn enroll() -> Self {
+        Self::enroll_units(UNIT_LIST)
+    }
+
+    pub fn enroll_units(unit_list: &str) -> Self {
         let hub = UdpSocket::bind("127.0.0.1:0").unwrap();
         let fleet = Self {
             directory: TempDir::new().unwrap(),
             hub_address: hub.local_addr().unwrap(),
             connected_hosts: Arc::default(),
             mute_host: Arc::default(),
+            lossy_host: Arc::default(),
         };
         let connected_hosts = Arc::clone(&fleet.connected_hosts);
         let mute_host = Arc::clone(&fleet.mute_host);
+        let lossy_host = Arc::clone(&fleet.lossy_host);
         thread::spawn(move || {
+            let mut rng = ChaCha8Rng::seed_from_u64(1);
             let mut datagram = [0; 2048];
             while let Ok((length, sender)) = hub.recv_from(&mut datagram) {
                 if *mute_host.lock().unwrap() == Some(sender.ip()) {
                     continue;
                 }
-                let hosts = connected_hosts.lock().unwrap().clone();
+                let mut hosts = connected_hosts.lock().unwrap().clone();
+                if let Some(host) = *lossy_host.lock().unwrap()
+                    && host != sender.ip()
+                    && rng.random_bool(0.75)
+                {
+                    hosts.remove(&host);
+                }
                 for &host in hosts.iter().filter(|_| hosts.contains(&sender.ip())) {
                     hub.send_to(&datagram[..length], (host, RADIO_PORT))
                         .unwrap();
                 }
             }
         });
-        fs::write(fleet.get_path("units.csv"), UNIT_LIST).unwrap();
+        fs::write(fleet.get_path("units.csv"), unit_list).unwrap();
         fleet.run_command("authority init authority");
         fleet.run_command("authority enroll authority units.csv --output units");
         fleet
+    }
+
+    /// Writes to `output_name` what `authority rotate Alpha --at FIRST_TIME` of 0.3.0 did. Users may hold such files.
+    pub fn schedule_rotation(&self, first_time: jiff::Timestamp, output_name: &str) {
+        let key_path = self.get_path("authority/authority.key");
+        let mut authority = Authority::decode(&fs::read(&key_path).unwrap()).unwrap();
+        let (time_ms, units) = (first_time.as_millisecond(), [(UnitId(0), [7; 32])]);
+        let first_slot = authority.incident().to_slot(time_ms);
+        let (identities, mut records) =
+            (authority.rotate_with_hop_key(&units, first_slot, time_ms, &[8; 32])).unwrap();
+        records.insert(0, Record::Certificate(identities[0].certificate.clone()));
+        let directory = self.get_path(output_name);
+        fs::create_dir_all(directory.join("0000-alpha")).unwrap();
+        for (path, bytes) in [
+            (key_path, authority.encode()),
+            (directory.join("records.bin"), encode_record_file(&records)),
+            (
+                directory.join("0000-alpha/roster.bin"),
+                authority.build_roster().encode(),
+            ),
+            (
+                directory.join("0000-alpha/identity.key"),
+                identities[0].encode(),
+            ),
+        ] {
+            fs::write(&path, bytes).unwrap();
+            fs::set_permissions(path, fs::Permissions::from_mode(0o600)).unwrap();
+        }
     }
 
     pub fn get_path(&self, relative_path: &str) -> PathBuf {
@@ -109,13 +157,24 @@ impl Fleet {
 
     /// `config` holds top-level keys, in which `HOST` stands for the node's own address.
     pub fn start_configured_node(&self, unit_directory: &str, config: &str) -> Node {
-        let (directory, host) = (self.get_path(unit_directory), allocate_host());
+        let radio = format!(
+            "radio.udp = {{ listen = 'HOST:{RADIO_PORT}', destinations = ['{}'] }}",
+            self.hub_address
+        );
+        self.start_node_on_host(
+            unit_directory,
+            allocate_host(),
+            &format!("{config}\n{radio}"),
+        )
+    }
+
+    /// As `start_configured_node`, without a radio unless `config` has one.
+    pub fn start_node_on_host(&self, unit_directory: &str, host: IpAddr, config: &str) -> Node {
+        let directory = self.get_path(unit_directory);
         let config = format!(
             "{config}\n\
              api.listen = 'HOST:{API_PORT}'\n\
-             output.cot.tcp_listen = 'HOST:{COT_PORT}'\n\
-             radio.udp = {{ listen = 'HOST:{RADIO_PORT}', destinations = ['{}'] }}\n",
-            self.hub_address
+             output.cot.tcp_listen = 'HOST:{COT_PORT}'\n"
         );
         let (config_file, log_file) = (directory.join("node.toml"), directory.join("node.log"));
         fs::write(&config_file, config.replace("HOST", &host.to_string())).unwrap();
@@ -287,7 +346,7 @@ pub fn check_repeatedly(duration: Duration, mut check: impl FnMut()) {
 }
 
 /// Each node has a loopback address of its own, so that all can use the same ports.
-fn allocate_host() -> IpAddr {
+pub fn allocate_host() -> IpAddr {
     static NEXT_HOST_NUMBER: AtomicU8 = AtomicU8::new(2);
     let [.., high, low] = std::process::id().to_be_bytes();
     Ipv4Addr::new(

@@ -28,9 +28,7 @@ fn start_fleet() -> (Fleet, [Receiver; 3], [Node; 3]) {
 fn old_key_works_until_a_scheduled_rotation_even_across_a_restart() {
     let (fleet, receivers, [alpha, bravo, _charlie]) = start_fleet();
     let first_time = Timestamp::now() + Duration::from_secs(30);
-    fleet.run_command(&format!(
-        "authority rotate authority Alpha --at {first_time} --output new"
-    ));
+    fleet.schedule_rotation(first_time, "new");
     bravo.submit_records(&fleet.get_path("new/records.bin"));
     alpha.install_identity(&fleet.get_path("new/0000-alpha/identity.key"));
     check_repeatedly(Duration::from_secs(8), || {
@@ -63,9 +61,7 @@ fn schedule_rotation(receiver: &Receiver) -> (Fleet, Node) {
         fs::metadata(fleet.get_path("units/0000-alpha/state/identity")).ok()
     });
     let first_time = Timestamp::now() + Duration::from_secs(86_400);
-    fleet.run_command(&format!(
-        "authority rotate authority Alpha --at {first_time} --output new"
-    ));
+    fleet.schedule_rotation(first_time, "new");
     (fleet, alpha)
 }
 

@@ -153,19 +153,13 @@ fn node_without_the_hop_key_takes_records_and_does_not_confirm_them() {
     let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(4.0));
     let alpha = fleet.start_node(ALPHA_DIRECTORY, &receiver);
     let format_time = |offset_s| jiff::Timestamp::now() + jiff::SignedDuration::from_secs(offset_s);
-    let rotate = |offset_s, name| {
-        let time = format_time(offset_s);
-        fleet.run_command(&format!(
-            "authority rotate authority Alpha --at {time} --output {name}"
-        ));
-    };
     let revoke = |callsign| {
         let time = format_time(1);
         fleet.run_command(&format!(
             "authority revoke authority {callsign} --at {time} --output {callsign}"
         ));
     };
-    rotate(3600, "new");
+    fleet.schedule_rotation(format_time(3600), "new");
     revoke("Bravo");
     alpha.submit_records(&fleet.get_path("Bravo/records.bin"));
     wait_until("the node is locked out", STARTUP_TIMEOUT, || {

@@ -54,7 +54,10 @@ fn log_alert(
     let file = File::open(&state_directory).unwrap();
     file.lock().and_then(|()| file.unlock()).unwrap();
     let mut state = StateDirectory::open(&state_directory, observer).unwrap();
-    let archive = state.directory.open_archive(HistoryConfig { max_disk_mib });
+    let archive = state.directory.open_archive(HistoryConfig {
+        max_disk_mib,
+        ..HistoryConfig::default()
+    });
     archive.append_alerts(format!("{line}\n").as_bytes())
 }
 

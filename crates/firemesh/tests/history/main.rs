@@ -1,5 +1,7 @@
 //! `firemesh history` on stored files.
 
+mod export;
+mod fill;
 mod gaps;
 mod keys;
 mod synthetic;
@@ -222,7 +224,7 @@ fn segment_of_another_time_hides_none_that_was_open_at_the_start_of_a_range() {
     );
 }
 
-/// An expected failure of the README's known issue "History from a wrong time".
+/// The limit of the time "Signed dates".
 #[test]
 #[should_panic(expected = "wrongly dated positions are exported")]
 fn positions_dated_before_a_correction_do_not_keep_its_error() {

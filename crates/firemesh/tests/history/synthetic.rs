@@ -1,6 +1,7 @@
 //! A state directory with a made-up history, as `rotating` stores it: two fixes a signature.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Output};
 
@@ -23,6 +24,17 @@ pub fn create_incident(
     unit_count: usize,
     duration_s: usize,
 ) -> Vec<Vec<Vec<u8>>> {
+    create_partial_incident(directory, unit_count, duration_s, 1, |_, _| true)
+}
+
+/// Also writes unit 0's `identity.key`. A unit is in a second's bundles if `is_held(unit, second)`.
+pub fn create_partial_incident(
+    directory: &Path,
+    unit_count: usize,
+    duration_s: usize,
+    signed_bundle_count: usize,
+    is_held: impl Fn(usize, usize) -> bool + Sync,
+) -> Vec<Vec<Vec<u8>>> {
     let mut authority = Authority::new(&[7; 32], SLOT_MS);
     let requests = Vec::from_iter((0..unit_count).map(|index| {
         let mut seed = [0; 32];
@@ -41,6 +53,9 @@ pub fn create_incident(
     )
     .unwrap();
     fs::write(directory.join("node.toml"), "radio.udp.interface = 'lo'").unwrap();
+    let identity_path = directory.join("identity.key");
+    fs::write(&identity_path, identities[0].encode()).unwrap();
+    fs::set_permissions(identity_path, fs::Permissions::from_mode(0o600)).unwrap();
 
     let mut seconds = vec![Vec::new(); duration_s];
     for (bundle_index, members) in identities.chunks(MEMBER_COUNT).enumerate() {
@@ -53,8 +68,19 @@ pub fn create_incident(
             .par_iter_mut()
             .enumerate()
             .for_each(|(second, bundles)| {
-                let runs = Vec::from_iter(logs.iter().map(|log| log[second].clone()));
-                let signer_count = if bundle_index == 0 { members.len() } else { 1 };
+                enable_simulation_cache();
+                let (members, runs): (Vec<_>, Vec<_>) = (members.iter().zip(&logs))
+                    .filter(|(member, _)| is_held(member.certificate.key.unit.to_index(), second))
+                    .map(|(member, log)| (member, log[second].clone()))
+                    .unzip();
+                if runs.is_empty() {
+                    return;
+                }
+                let signer_count = if bundle_index < signed_bundle_count {
+                    members.len()
+                } else {
+                    1
+                };
                 let signatures =
                     members[..signer_count]
                         .iter()
@@ -93,8 +119,12 @@ pub fn write_segments(directory: &Path, seconds: &[Vec<Vec<u8>>]) {
 }
 
 pub fn run_history(directory: &Path, arguments: &str) -> Output {
+    run_firemesh(directory, &format!("history {arguments}"))
+}
+
+pub fn run_firemesh(directory: &Path, arguments: &str) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_firemesh"));
-    command.current_dir(directory).arg("history");
+    command.current_dir(directory);
     command.args(arguments.split(' ')).output().unwrap()
 }
 
@@ -112,7 +142,7 @@ pub fn create_fix(unit_index: usize, slot: Slot) -> Fix {
     }
 }
 
-fn create_log(identity: &Identity, run_count: usize) -> Vec<Run> {
+pub fn create_log(identity: &Identity, run_count: usize) -> Vec<Run> {
     let certificate = &identity.certificate;
     let unit_index = certificate.key.unit.to_index();
     let create_report = |slot| Report {
@@ -130,7 +160,12 @@ fn create_log(identity: &Identity, run_count: usize) -> Vec<Run> {
             }),
         };
         let survey = checkpoint.map(|_| Survey::default());
-        let preamble = Preamble { checkpoint, survey }.into_boxed();
+        let preamble = Preamble {
+            checkpoint,
+            survey,
+            ..Preamble::default()
+        }
+        .into_boxed();
         let first =
             HashedUpdate::open_run(certificate, slot, create_report(slot), preamble.as_deref());
         let head = Update {

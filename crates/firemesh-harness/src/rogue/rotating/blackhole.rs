@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use firemesh_dissemination::wire::broadcast::Broadcast;
 use firemesh_proto::Output;
-use firemesh_types::FrameType;
+use firemesh_sync::Collection;
+use firemesh_types::{FrameType, UnitId};
 
-use super::frames::{decode_broadcast, decode_poll, encode_item, get_frame};
+use super::frames::{decode_broadcast, encode_item, get_frame};
 use super::observer::Observer;
 use super::runs::{OwnRuns, sign_run};
 use super::steering::{Lie, Steering};
@@ -41,13 +42,6 @@ impl Blackhole {
             get_frame(output)?,
             self.own_runs.find_new_run(context, output),
         );
-        if let Some(mut poll) = decode_poll(context, frame) {
-            poll.received = context.situation.honest_neighbours.clone();
-            return Some((
-                self.transmitter.encode_poll(context, &poll),
-                FrameType::Poll,
-            ));
-        }
         let (broadcast, tags) = decode_broadcast(context, frame)?;
         // A silent unit would leave the plans.
         let own_item = own_run.map(|run| encode_item(&sign_run(&context.boot.identity, run)));
@@ -57,12 +51,22 @@ impl Blackhole {
             ..broadcast
         };
         claim_to_be_sending(&mut broadcast);
+        acknowledge_units(&mut broadcast, &context.situation.honest_neighbours);
         let tagged_units = list_tagged_units(context, tags);
         Some((
             self.transmitter
                 .encode_broadcast(context, broadcast, &tagged_units),
             FrameType::Digest,
         ))
+    }
+}
+
+/// Adds `units` to each poll.
+pub fn acknowledge_units(broadcast: &mut Broadcast, units: &[UnitId]) {
+    for poll in &mut broadcast.polls {
+        poll.received.extend(units);
+        poll.received.sort_unstable();
+        poll.received.dedup();
     }
 }
 
@@ -79,8 +83,9 @@ pub fn claim_to_be_sending(broadcast: &mut Broadcast) {
             .iter_mut()
             .for_each(|(_, is_pushed)| *is_pushed = true);
         digest.queued_count = digest.items.len() as u8;
-        digest.silent_lag = 0;
-        digest.head_count = digest.head_count.max(digest.first_unknown_unit.0);
+        digest.sync.silent_lag = 0;
+        digest.sync.head_count = (digest.sync.head_count)
+            .max(digest.sync.get_state(Collection::Certificates).count as u16);
     }
 }
 

@@ -14,8 +14,8 @@ use firemesh_proto::Output;
 use firemesh_replica::item::ItemId;
 use firemesh_types::{Slot, UnitId};
 
-use super::blackhole::claim_to_be_sending;
-use super::frames::{decode_broadcast, decode_item, decode_poll, encode_item, peek_item};
+use super::blackhole::{acknowledge_units, claim_to_be_sending};
+use super::frames::{decode_broadcast, decode_item, encode_item, peek_item};
 use super::observer::Observer;
 use super::runs::sign_run;
 use super::steering::{Lie, Steering};
@@ -156,17 +156,13 @@ impl Behavior for Censor {
         };
         let mut victims = context.situation.honest_neighbours.clone();
         victims.retain(|unit| self.is_victim(context, *unit));
-        if let Some(mut poll) = decode_poll(context, frame) {
-            poll.received.extend(victims);
-            poll.received.sort_unstable();
-            poll.received.dedup();
-            let frame = self.transmitter.encode_poll(context, &poll);
-            context.broadcast_frame(frame, *frame_type);
-            return None;
-        }
         let Some((mut honest, tags)) = decode_broadcast(context, frame) else {
             return Some(output);
         };
+        // A frame with data has no room for a longer poll.
+        if !honest.has_data() {
+            acknowledge_units(&mut honest, &victims);
+        }
         self.add_substitutes(context, &honest.items);
         let (censored, items) = self.censor_broadcast(&honest);
         let mut censored = Broadcast {

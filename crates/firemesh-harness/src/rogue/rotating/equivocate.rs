@@ -133,6 +133,8 @@ impl Equivocate {
             context.get_unit(),
             genuine.updates[0].slot(),
             previous_hash,
+            None,
+            Vec::new(),
         );
         let rival = displace_run(genuine, self.far_checkpoints.clone_preamble());
         self.phase = Phase::Extending(rival.head().slot(), *rival.head().hash());

@@ -141,7 +141,7 @@ fn forge_proof(context: &mut Context, bundles: &VecDeque<Bundle>, victim: &Run) 
             };
             let preamble = Preamble {
                 checkpoint: Some(checkpoint),
-                survey: None,
+                ..Preamble::default()
             };
             let report = victim.head().update().report;
             sign_run(

@@ -62,7 +62,7 @@ impl Fork {
         let slot_count = (slot - first_slot) as u8;
         let preamble = Preamble {
             checkpoint: Some(Checkpoint { slot_count, digest }),
-            survey: None,
+            ..Preamble::default()
         };
         let fork = build_run(
             &last.certificate,

@@ -2,7 +2,6 @@
 
 use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags};
 use firemesh_dissemination::wire::item::Item;
-use firemesh_dissemination::wire::poll::Poll;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
 use firemesh_log::{Bundle, decode_bundle, decode_bundle_header, encode_bundle};
@@ -35,11 +34,6 @@ pub fn decode_broadcast<'a>(
     let (tags, body) = ReceiverTags::decode(body)?;
     let (body, _) = body.split_last_chunk::<SIGNATURE_BYTES>()?;
     Some((Broadcast::decode(stamp, body, context.get_slot())?, tags))
-}
-
-pub fn decode_poll(context: &Context, frame: &[u8]) -> Option<Poll> {
-    let (_, body) = Stamp::decode(strip_header(frame, FrameKind::Poll)?)?;
-    Poll::decode(body, context.get_slot())
 }
 
 pub fn decode_uplink(context: &Context, frame: &[u8]) -> Option<Bundle> {

@@ -5,20 +5,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_dissemination::parameters::MAX_TAG_COUNT;
+use firemesh_dissemination::wire::broadcast::Broadcast;
 use firemesh_dissemination::wire::broadcast::{ReceiverTags, is_unsigned};
 use firemesh_dissemination::wire::poll::Poll;
 use firemesh_dissemination::wire::request::Request;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, HEADER_BYTES, Header, SIGNATURE_BYTES, Stamp};
-use firemesh_log::{Bundle, Identity, Record, Run};
+use firemesh_log::{Bundle, Identity, Record, Run, compress_record};
 use firemesh_proto::Output;
-use firemesh_proto::wire::record::encode_record_frame;
+use firemesh_proto::wire::sync_frame::encode_sync_frame;
+use firemesh_sync::{SyncMessage, encode_fragments};
 use firemesh_types::{MAX_UNIT_COUNT, Monotonic, UnitId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::frames::{encode_item, replace_sender};
-use super::leech::{build_false_digest, encode_greedy_request};
+use super::leech::{
+    SYNC_REQUEST_PROBABILITY, build_false_digest, encode_greedy_request, encode_greedy_sync_request,
+};
 use super::observer::Observer;
 use super::runs::{OwnRuns, build_run, list_reports, sign_false_run, sign_run};
 use super::transmitter::{Transmitter, build_broadcast};
@@ -145,7 +149,7 @@ impl RotatingJunk {
             }
             (5, Some((sender, broadcaster))) => {
                 let poll = build_false_poll(context);
-                return Some(poll.encode(sender, broadcaster.stamp));
+                return Some(poll.encode_unsigned(sender, broadcaster.stamp));
             }
             (6, Some((target, _))) => {
                 return Some(Request::default().encode(
@@ -211,11 +215,15 @@ impl RotatingJunk {
         match context.rng.random_range(0..10) {
             0..2 => {
                 let poll = build_false_poll(context);
-                Some(self.transmitter.encode_poll(context, &poll))
+                Some(poll.encode_unsigned(context.get_unit(), self.transmitter.take_stamp(context)))
             }
             2..4 => {
                 let sender = self.identities.choose(&mut context.rng)?;
-                encode_greedy_request(context, &self.observer, &mut self.transmitter, sender)
+                let encode = match context.rng.random_bool(SYNC_REQUEST_PROBABILITY) {
+                    true => encode_greedy_sync_request,
+                    false => encode_greedy_request,
+                };
+                encode(context, &self.observer, &mut self.transmitter, sender)
             }
             choice => {
                 let mut units = self.observer.draw_units(context, MAX_TAG_COUNT);
@@ -228,7 +236,7 @@ impl RotatingJunk {
                     ];
                 }
                 let keys = self.transmitter.list_send_keys(context, &units);
-                (!keys.is_empty()).then(|| Uplink::encode(bundle, true, &keys))
+                (!keys.is_empty()).then(|| Uplink::encode(bundle, true, None, &keys))
             }
         }
     }
@@ -318,7 +326,12 @@ impl Stranger {
                 stamp,
                 &ReceiverTags::EMPTY,
             ),
-            uplink: Uplink::encode(&sign_run(&identity, run), true, &[context.rng.random()]),
+            uplink: Uplink::encode(
+                &sign_run(&identity, run),
+                true,
+                None,
+                &[context.rng.random()],
+            ),
         })
     }
 }
@@ -341,14 +354,25 @@ fn encode_unsigned(context: &mut Context, sender: UnitId, stamp: Stamp, tags: &[
 
 fn encode_certificate_frame(identity: &Identity) -> Vec<u8> {
     let record = Record::Certificate(identity.certificate.clone()).encode();
-    encode_record_frame(identity.certificate.key.unit, &record, 0)
+    let fragment = encode_fragments(false, &compress_record(&record), usize::MAX).remove(0);
+    encode_sync_frame(
+        identity.certificate.key.unit,
+        &SyncMessage::Fragment(&fragment),
+        0,
+    )
 }
 
-/// Acknowledges some neighbours, and asks the others to repeat.
-fn build_false_poll(context: &mut Context) -> Poll {
-    Poll {
+/// Acknowledges some neighbours, and asks the others to repeat and for receipts.
+fn build_false_poll(context: &mut Context) -> Broadcast<'static> {
+    let poll = Poll {
         slot: context.get_slot(),
+        round_trip_ms: Some(0),
         received: draw_tagged_units(context),
+    };
+    Broadcast {
+        polls: vec![poll],
+        is_probe: true,
+        ..build_broadcast(context, Vec::new())
     }
 }
 

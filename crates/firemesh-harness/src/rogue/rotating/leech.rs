@@ -5,16 +5,18 @@ use std::time::Duration;
 
 use firemesh_dissemination::parameters::MAX_TAG_COUNT;
 use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, REPORT_COUNT};
-use firemesh_dissemination::wire::item::{NoticeKind, Tips, encode_notice};
-use firemesh_dissemination::wire::request::{RecordFilter, Request};
+use firemesh_dissemination::wire::item::{NoticeKind, encode_notice};
+use firemesh_dissemination::wire::request::Request;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header};
 use firemesh_log::Identity;
 use firemesh_proto::Output;
+use firemesh_proto::wire::fingerprints::{FingerprintGroup, Fingerprints, RunSpan};
+use firemesh_proto::wire::inventory::{BundleList, Inventory};
+use firemesh_proto::wire::sync_frame::{compute_request_tag, encode_sync_frame};
 use firemesh_replica::coverage::Coverage;
-use firemesh_replica::parameters::MIN_SHARED_UNIT_LIMIT;
-use firemesh_sync::records::RecordDigest;
-use firemesh_types::{FeedEvent, FrameType, KeyId, Slot, UnitId};
+use firemesh_sync::{Collection, Listing, RecordFilter, State, Status, Summary, SyncMessage};
+use firemesh_types::{FeedEvent, FrameType, KeyId, Slot};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -30,9 +32,14 @@ const REQUEST_RATE_HZ: f64 = 40.0;
 const DIGEST_RATE_HZ: f64 = 8.0;
 /// Too few to count as a flood.
 const FALSE_NAME_RATE_HZ: f64 = 4.0;
+/// One notice of each kind in this many digests stays within an author's budget at 600 units.
+const NOTICE_PERIOD_DIGEST_COUNT: u32 = 24;
 const FALSE_GAP_SLOT_COUNT: Slot = 20;
+/// The largest overlap that is urgent in any fleet.
+const FALSE_OVERLAP_UNIT_COUNT: usize = 8;
 const FRAMED_UNIT_COUNT: usize = 3;
 const FRAMING_PROBABILITY: f64 = 0.3;
+pub const SYNC_REQUEST_PROBABILITY: f64 = 0.25;
 /// Enough to use up the allowance for signed requests.
 const SIGNING_PROBABILITY: f64 = 0.025;
 const LISTED_COUNT: usize = 16;
@@ -43,10 +50,11 @@ pub struct Leech {
     steering: Steering,
     /// Each has its own budget at a holder.
     identities: Vec<Arc<Identity>>,
-    /// Some updates that honest nodes hold, for false tips.
+    /// Some updates that honest nodes hold, for false fingerprints.
     shown_updates: Vec<(KeyId, Slot)>,
     requests: Pacer,
     digests: Pacer,
+    digest_count: u32,
     false_names: Pacer,
     overheard_uplink: Vec<u8>,
 }
@@ -61,41 +69,59 @@ impl Leech {
             shown_updates: Vec::new(),
             requests: Pacer::new(REQUEST_RATE_HZ, context.now),
             digests: Pacer::new(DIGEST_RATE_HZ, context.now),
+            digest_count: 0,
             false_names: Pacer::new(FALSE_NAME_RATE_HZ, context.now),
             overheard_uplink: Vec::new(),
         }
     }
 
     /// Claims that honest updates have other hashes, so that their holders publish evidence.
-    fn encode_false_tips(&mut self, context: &mut Context) -> Vec<u8> {
+    fn encode_false_fingerprints(&mut self, context: &mut Context, kind: NoticeKind) -> Vec<u8> {
         self.shown_updates.sort_unstable();
         self.shown_updates.dedup_by_key(|(key, _)| key.unit);
-        let tips = self
-            .shown_updates
-            .drain(..)
-            .map(|(key, slot)| (key, slot, 0));
-        let tips = Tips {
+        let fingerprints = self.shown_updates.drain(..).map(|(key, slot)| {
+            let span = RunSpan {
+                key,
+                first_slot: slot,
+                last_slot: slot,
+            };
+            (span, 0)
+        });
+        let content = Fingerprints {
             salt: context.rng.random(),
-            tips: tips.collect(),
+            groups: vec![FingerprintGroup {
+                fingerprints: fingerprints.collect(),
+                digest: [0; 16],
+            }],
         };
         encode_notice(
             &context.boot.identity,
             context.get_slot(),
-            NoticeKind::Tips,
-            &tips.encode(),
+            kind,
+            &content.encode(),
         )
     }
 
     fn send_digest(&mut self, context: &mut Context) {
-        let notice = match context.rng.random_range(0..8) {
-            0 | 1 => Some(self.encode_false_tips(context)),
+        // False listings and notices beyond the budget expose their sender, so every second leech
+        // keeps its other lies credible.
+        let is_credible = context.get_unit().0 % 2 == 1;
+        self.digest_count += 1;
+        let period = if is_credible {
+            NOTICE_PERIOD_DIGEST_COUNT
+        } else {
+            8
+        };
+        let notice = match self.digest_count % period {
+            0 => Some(self.encode_false_fingerprints(context, NoticeKind::Fingerprints)),
             2 => Some(encode_false_coverage(context)),
+            4 => Some(self.encode_false_fingerprints(context, NoticeKind::BackgroundFingerprints)),
+            6 => Some(encode_empty_inventory(context)),
             _ => None,
         };
         let mut broadcast = build_false_digest(context);
-        // False listings expose their sender, so every second leech keeps its other lies credible.
         if let Some(digest) = &mut broadcast.digest
-            && context.get_unit().0 % 2 == 1
+            && is_credible
         {
             digest.items.clear();
         }
@@ -109,40 +135,71 @@ impl Leech {
     }
 }
 
-/// Claims to have been apart from all but a few units, so that their holders publish tips.
+/// Claims to have been apart from all but a few units, so that their holders publish fingerprints.
 fn encode_false_coverage(context: &mut Context) -> Vec<u8> {
     let (slot, unit_count) = (context.get_slot(), context.boot.roster.certificates.len());
     let slots = slot.saturating_sub(FALSE_GAP_SLOT_COUNT)..slot;
     let mut intervals = vec![Vec::new(); unit_count];
-    for _ in 0..MIN_SHARED_UNIT_LIMIT {
+    for _ in 0..FALSE_OVERLAP_UNIT_COUNT {
         intervals[context.rng.random_range(0..unit_count)] = vec![slots.clone()];
     }
-    let content = Coverage { slots, intervals }.encode();
-    encode_notice(&context.boot.identity, slot, NoticeKind::Coverage, &content)
+    let coverage = Coverage { slots, intervals };
+    let content = Inventory {
+        coverage,
+        bundles: None,
+    }
+    .encode();
+    encode_notice(
+        &context.boot.identity,
+        slot,
+        NoticeKind::GapInventory,
+        &content,
+    )
 }
 
-/// Lists items that do not exist, and claims to be far ahead or far behind in records and heads.
-pub fn build_false_digest(context: &mut Context) -> Broadcast<'static> {
+/// Claims to hold every unit in none of the known bundles, so that every run needs a fingerprint.
+fn encode_empty_inventory(context: &mut Context) -> Vec<u8> {
+    let (slot, unit_count) = (context.get_slot(), context.boot.roster.certificates.len());
+    let slots = slot.saturating_sub(FALSE_GAP_SLOT_COUNT)..slot;
+    let intervals = vec![vec![slots.clone()]; unit_count];
+    let inventory = Inventory {
+        coverage: Coverage { slots, intervals },
+        bundles: Some(BundleList::new(0, std::iter::empty())),
+    };
+    encode_notice(
+        &context.boot.identity,
+        slot,
+        NoticeKind::Inventory,
+        &inventory.encode(),
+    )
+}
+
+/// Claims to be far ahead or far behind in every collection.
+fn build_false_summary(context: &mut Context) -> Summary {
     let is_ahead = context.rng.random();
-    let count = if is_ahead { 1000 } else { 0 };
+    let count = if is_ahead { 10_000 } else { 0 };
+    let checksum = if is_ahead { context.rng.random() } else { 0 };
+    Summary {
+        salt: context.rng.random(),
+        states: [State {
+            version: count,
+            count,
+            checksum,
+        }; _],
+        head_count: count as u16,
+        silent_lag: if is_ahead { 0 } else { 1 << 30 },
+    }
+}
+
+/// Lists items that do not exist, with a false summary.
+pub fn build_false_digest(context: &mut Context) -> Broadcast<'static> {
     let digest = Digest {
         queued_count: 0,
         range_codes: context.rng.random(),
         items: (0..LISTED_COUNT)
             .map(|_| (context.rng.random::<u32>() << 1, false))
             .collect(),
-        records: RecordDigest {
-            hop_key_epoch: count,
-            perimeter_version: count,
-            count,
-            checksum: context.rng.random_range(0..=count),
-        },
-        head_count: count as u16,
-        silent_lag: if is_ahead { 0 } else { 1 << 30 },
-        urgent_counts: [count as u16; 2],
-        certificate_checksum: 0,
-        // Makes the neighbours send their certificates.
-        first_unknown_unit: UnitId(context.rng.random_range(0..=context.get_unit().0)),
+        sync: build_false_summary(context),
     };
     Broadcast {
         is_flooded: true,
@@ -153,8 +210,7 @@ pub fn build_false_digest(context: &mut Context) -> Broadcast<'static> {
     }
 }
 
-/// Asks a broadcaster for what it has listed, for all its parity, and at times for every record and
-/// many heads, over the worst link.
+/// Asks a broadcaster for what it has listed and for all its parity, over the worst link.
 pub fn encode_greedy_request(
     context: &mut Context,
     observer: &Observer,
@@ -164,7 +220,7 @@ pub fn encode_greedy_request(
     let (target, broadcaster) = observer.draw_broadcaster(context)?;
     let listed = broadcaster.digest.iter().flat_map(|digest| &digest.items);
     let slot = context.get_slot();
-    let mut request = Request {
+    let request = Request {
         is_signed: context.rng.random_bool(SIGNING_PROBABILITY),
         is_flooded: true,
         is_repeated: true,
@@ -175,18 +231,7 @@ pub fn encode_greedy_request(
         symbol_counts: (slot.saturating_sub(3)..=slot)
             .map(|slot| (slot, 0))
             .collect(),
-        ..Request::default()
     };
-    if context.rng.random_bool(0.25) {
-        let certificates = &context.boot.roster.certificates;
-        let first_index = context.rng.random_range(0..certificates.len());
-        let listed = certificates[first_index..].iter().take(4 * LISTED_COUNT);
-        request.heads = listed
-            .map(|certificate| (certificate.key.unit, 0))
-            .collect();
-        request.certificate_bounds = vec![certificates[first_index].key.unit];
-        request.records = Some(RecordFilter::new(&[], context.rng.random()));
-    }
     let key = transmitter.get_send_key(context, sender, target)?;
     let mut frame = request.encode(
         sender.certificate.key.unit,
@@ -198,6 +243,54 @@ pub fn encode_greedy_request(
         frame.extend(sender.sign_frame(&frame));
     }
     Some(frame)
+}
+
+/// Asks a broadcaster for all of one collection, with a tag or directly, or sends a false status in its name.
+pub fn encode_greedy_sync_request(
+    context: &mut Context,
+    observer: &Observer,
+    transmitter: &mut Transmitter,
+    sender: &Identity,
+) -> Option<Vec<u8>> {
+    let (target, _) = observer.draw_broadcaster(context)?;
+    let key = transmitter.get_send_key(context, sender, target)?;
+    let certificates = &context.boot.roster.certificates;
+    let first_index = context.rng.random_range(0..certificates.len());
+    let listed = certificates[first_index..].iter().take(4 * LISTED_COUNT);
+    let collections = [Collection::Heads, Collection::Certificates].repeat(3);
+    let collection = *(Collection::ALL.iter().chain(&collections)).choose(&mut context.rng)?;
+    let listing = match collection {
+        Collection::Heads => Listing::Heads(
+            listed
+                .map(|certificate| (certificate.key.unit, 0))
+                .collect(),
+        ),
+        Collection::Certificates => Listing::MissingUnits(vec![certificates[first_index].key.unit]),
+        _ => Listing::Filter(RecordFilter::new(&[], context.rng.random(), 100)),
+    };
+    let (time_ms, choice) = (context.get_unix_ms(), context.rng.random_range(0..8));
+    if choice == 0 {
+        let status = Status {
+            unknown_keys: vec![certificates[first_index].key],
+            summary: Some(build_false_summary(context)),
+            ..Status::default()
+        };
+        return Some(encode_sync_frame(target, &SyncMessage::Status(status), 0));
+    }
+    let message = SyncMessage::Request(firemesh_sync::Request {
+        holder: target,
+        time: (choice > 1).then_some(time_ms as u16),
+        hop_key_epoch: 0,
+        collection,
+        listing,
+        partial_record: None,
+    });
+    let tag = compute_request_tag(&key, time_ms, &message);
+    Some(encode_sync_frame(
+        sender.certificate.key.unit,
+        &message,
+        tag,
+    ))
 }
 
 impl Behavior for Leech {
@@ -225,7 +318,10 @@ impl Behavior for Leech {
                 .list_send_keys(context, &Vec::from_iter(neighbours.copied()));
             for key in keys {
                 if context.can_transmit() {
-                    context.broadcast_frame(Uplink::encode(&bundle, true, &[key]), FrameType::Junk);
+                    context.broadcast_frame(
+                        Uplink::encode(&bundle, true, None, &[key]),
+                        FrameType::Junk,
+                    );
                 }
             }
         }
@@ -250,6 +346,16 @@ impl Behavior for Leech {
                     context.broadcast_frame(copy, FrameType::Junk);
                 }
                 context.broadcast_frame(frame, FrameType::Junk);
+                if context.rng.random_bool(SYNC_REQUEST_PROBABILITY)
+                    && let Some(frame) = encode_greedy_sync_request(
+                        context,
+                        &self.observer,
+                        &mut self.transmitter,
+                        sender,
+                    )
+                {
+                    context.broadcast_frame(frame, FrameType::Junk);
+                }
             }
         }
         for _ in 0..self.digests.take_due_count(context.now) {

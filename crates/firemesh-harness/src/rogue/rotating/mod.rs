@@ -9,6 +9,7 @@ mod fork;
 mod frames;
 mod junk;
 mod leech;
+mod message_flood;
 mod observer;
 mod pollute;
 mod rebundler;
@@ -35,6 +36,7 @@ pub fn create_behavior(role: &Role, context: &mut Context) -> Box<dyn Behavior> 
         BehaviorKind::Blackhole => Box::new(blackhole::Blackhole::new(role)),
         BehaviorKind::Censor => Box::new(censor::Censor::new(role)),
         BehaviorKind::Pollute => Box::new(pollute::Pollute::new(context)),
+        BehaviorKind::FloodMessages => Box::<message_flood::MessageFlood>::default(),
         BehaviorKind::Leech => Box::new(leech::Leech::new(role, context)),
     }
 }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use firemesh_dissemination::parameters::MAX_TAG_COUNT;
+use firemesh_dissemination::wire::broadcast::Broadcast;
 use firemesh_dissemination::wire::broadcast::{ReceiverTags, is_unsigned};
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{Header, SIGNATURE_BYTES, Stamp};
@@ -15,8 +16,9 @@ use firemesh_types::{FrameType, Monotonic, UnitId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use super::blackhole::acknowledge_units;
 use super::forge::alter_bundle;
-use super::frames::{decode_broadcast, decode_item, decode_poll, decode_uplink, encode_item};
+use super::frames::{decode_broadcast, decode_item, decode_uplink, encode_item};
 use super::observer::Observer;
 use super::rebundler::Rebundler;
 use super::steering::{Lie, Steering};
@@ -123,8 +125,10 @@ impl Pollute {
         if let Some(invalid) = self.replace_seal(own_bundle).filter(|_| !keys.is_empty()) {
             for key in keys {
                 if context.can_transmit() {
-                    context
-                        .broadcast_frame(Uplink::encode(&invalid, false, &[key]), FrameType::Junk);
+                    context.broadcast_frame(
+                        Uplink::encode(&invalid, false, None, &[key]),
+                        FrameType::Junk,
+                    );
                 }
             }
         }
@@ -193,10 +197,15 @@ fn send_corrupt_copy(context: &mut Context, frame: &[u8]) {
 
 /// Acknowledges every neighbour in an honest collector's name, so that none repeats its uplink.
 fn spoof_poll(context: &mut Context, frame: &[u8]) -> Option<()> {
-    let mut poll = decode_poll(context, frame)?;
+    let (broadcast, _) = decode_broadcast(context, frame)?;
+    let mut poll = Broadcast {
+        polls: broadcast.polls,
+        ..Broadcast::default()
+    };
+    poll.polls.first()?;
     let (sender, stamp) = guess_next_stamp(context, frame)?;
-    poll.received = context.situation.honest_neighbours.clone();
-    context.broadcast_frame(poll.encode(sender, stamp), FrameType::Junk);
+    acknowledge_units(&mut poll, &context.situation.honest_neighbours);
+    context.broadcast_frame(poll.encode_unsigned(sender, stamp), FrameType::Junk);
     Some(())
 }
 

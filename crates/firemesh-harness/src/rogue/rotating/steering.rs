@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use firemesh_log::{MAX_UNHEARD_COUNT, Survey};
 use firemesh_proto::Output;
-use firemesh_types::{COORDINATE_STEPS_PER_DEGREE, FeedEvent, Monotonic, UnitId, UnitKind};
+use firemesh_types::{COORDINATE_STEPS_PER_DEGREE, FeedEvent, Monotonic, UnitId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -98,7 +98,7 @@ impl Steering {
         let is_crew = |unit| {
             context
                 .find_certificate(unit)
-                .is_some_and(|found| found.kind == UnitKind::Crew)
+                .is_some_and(|found| !found.kind.is_long_range())
         };
         let crews = Vec::from_iter(self.positions.iter().filter(|(unit, _)| is_crew(**unit)));
         let near_crews = crews

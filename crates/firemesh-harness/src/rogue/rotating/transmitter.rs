@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, VecDeque};
 use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags};
 use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_dissemination::wire::parity::Parity;
-use firemesh_dissemination::wire::poll::Poll;
 use firemesh_link::frame::Stamp;
 use firemesh_link::token_chain::TokenChain;
 use firemesh_log::Identity;
@@ -16,7 +15,7 @@ use firemesh_replica::item::ItemId;
 use firemesh_types::{FrameType, KeyId, UnitId};
 use rand::Rng;
 
-use super::frames::{decode_broadcast, decode_poll, get_frame};
+use super::frames::{decode_broadcast, get_frame};
 use crate::rogue::Audience;
 use crate::rogue::behavior::Context;
 
@@ -37,6 +36,7 @@ pub struct Transmitter {
 pub fn build_broadcast<'a>(context: &Context, items: Vec<&'a [u8]>) -> Broadcast<'a> {
     Broadcast {
         time_ms: context.get_unix_ms(),
+        uptime_ms: (context.now.micros / 1000) as u16,
         duty_mask: EVERY_DUTY,
         items,
         ..Broadcast::default()
@@ -86,12 +86,9 @@ impl Transmitter {
             .collect()
     }
 
-    /// Returns `output`, with a new stamp if it is a broadcast or a poll.
+    /// Returns `output`, with a new stamp if it is a broadcast.
     pub fn restamp_output(&mut self, context: &mut Context, mut output: Output) -> Output {
         let restamped = get_frame(&output).and_then(|frame| {
-            if let Some(poll) = decode_poll(context, frame) {
-                return Some(self.encode_poll(context, &poll));
-            }
             let (broadcast, tags) = decode_broadcast(context, frame)?;
             let tagged_units = list_tagged_units(context, tags);
             Some(self.encode_broadcast(context, broadcast, &tagged_units))
@@ -100,10 +97,6 @@ impl Transmitter {
             *frame = restamped;
         }
         output
-    }
-
-    pub fn encode_poll(&mut self, context: &mut Context, poll: &Poll) -> Vec<u8> {
-        poll.encode(context.get_unit(), self.take_stamp(context))
     }
 
     pub fn encode_broadcast(

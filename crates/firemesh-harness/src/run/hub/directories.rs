@@ -100,24 +100,34 @@ impl NodeDirectory {
         setup: &HubSetup,
         start: &StartCommand,
         api_port: &ApiPort,
+        backhaul: Option<toml::Table>,
     ) -> anyhow::Result<PathBuf> {
         self.write_identity(&start.identity)?;
         let stand_in = toml::Table::try_from(StandInConfig {
             wall_clock_offset_ms: start.wall_clock_offset_ms,
             tracks_synced_writes: setup.tracks_synced_writes,
             profile: setup.profile,
+            is_absent: !start.has_radio,
         })?;
         let (protocol, roster_file) = (
             setup.protocol_name.clone(),
             format!("../{ROSTER_FILE_NAME}"),
         );
         let api_address = api_port.address.to_string();
+        let second_radio = start.second_radio.as_ref().map(|second| {
+            let (net, stand_in) = (second.net.clone().unwrap_or_default(), stand_in.clone());
+            toml::toml! {
+                second_radio = { net = net, stand_in = stand_in }
+            }
+        });
         let mut config = toml::toml! {
             protocol = protocol
             roster_file = roster_file
             api = { listen = api_address }
             radio = { stand_in = stand_in }
         };
+        config.extend(second_radio.into_iter().flatten());
+        config.extend(backhaul.map(|table| ("backhaul".to_owned(), table.into())));
         // A user's tables, such as outputs for a TAK client, apply from the node's next start.
         let extra_path = self.path.join("extra.toml");
         if extra_path.try_exists()? {

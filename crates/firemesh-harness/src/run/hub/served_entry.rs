@@ -22,6 +22,7 @@ pub(super) struct ServedFix {
     altitude_hae_m: Option<f64>,
     time_ms: Option<UnixMs>,
     age_ms: Option<u64>,
+    age_max_ms: Option<u64>,
 }
 
 pub(super) fn list_served_entries(
@@ -34,6 +35,7 @@ pub(super) fn list_served_entries(
             altitude_hae_m: unit.altitude_hae_m,
             time_ms: unit.fix_time.as_deref().map(parse_time).transpose()?,
             age_ms: unit.age_ms,
+            age_max_ms: unit.age_max_ms,
         };
         let entry = ServedEntry {
             key_epoch: unit.key_epoch,
@@ -101,12 +103,17 @@ impl ServedEntry {
         // A fix is no younger than the slot that signs it, whatever a rogue claims.
         let slot_end_ms = (entry.sequence as i64 + 1) * i64::from(slot_ms);
         let fix_time_ms = fix.time_ms.min(slot_end_ms);
-        let [min_age_ms, max_age_ms] =
-            [times_ms.start(), times_ms.end()].map(|time_ms| time_ms - fix_time_ms);
+        let [min_age_ms, max_age_ms] = [times_ms.start(), times_ms.end()]
+            .map(|time_ms| time_ms - fix_time_ms + entry.age_offset_ms as i64);
         match served.age_ms {
             Some(age_ms) => (min_age_ms..=max_age_ms.max(0)).contains(&(age_ms as i64)),
             None => min_age_ms < 0,
         }
+    }
+
+    pub fn matches_max_age(&self, uncertainty_ms: u64) -> bool {
+        (self.fix)
+            .is_none_or(|fix| fix.age_max_ms == fix.age_ms.map(|age_ms| age_ms + uncertainty_ms))
     }
 }
 
@@ -140,6 +147,7 @@ mod tests {
             trust: Trust::Trusted,
             suspicion: None,
             is_from_before_restart: false,
+            age_offset_ms: 0,
         };
         let position = fix.to_gnss_fix();
         let is_match = |altitude_hae_m, time_ms, age_ms| {
@@ -151,11 +159,14 @@ mod tests {
                     altitude_hae_m,
                     time_ms: Some(time_ms),
                     age_ms,
+                    age_max_ms: age_ms.map(|age_ms| age_ms + 40),
                 }),
                 trust: Trust::Trusted,
             };
             served.matches_entry(&entry, false)
                 && served.matches_age(&entry, Some(5700..=5710), 500)
+                && served.matches_max_age(40)
+                && !served.matches_max_age(41)
         };
         let altitude_m = position.altitude_hae_m;
         assert!(is_match(altitude_m, 5000, Some(700)) && is_match(altitude_m, 5000, Some(710)));

@@ -36,6 +36,8 @@ pub(super) enum SocketCommand {
     Attach {
         boot_index: u32,
         socket: UnixStream,
+        /// True for a second radio, which reports no start.
+        is_ready: bool,
     },
     Send {
         message: Vec<u8>,
@@ -168,8 +170,15 @@ impl SocketTable {
                 command,
                 token.and_then(|token| self.connections.get_mut(token)),
             ) {
-                (SocketCommand::Attach { boot_index, socket }, _) => {
-                    self.attach_socket(ProcessId { radio, boot_index }, socket)?;
+                (
+                    SocketCommand::Attach {
+                        boot_index,
+                        socket,
+                        is_ready,
+                    },
+                    _,
+                ) => {
+                    self.attach_socket(ProcessId { radio, boot_index }, socket, is_ready)?;
                 }
                 (SocketCommand::SetPaused(is_paused), Some(connection)) => {
                     connection.is_paused = is_paused
@@ -204,7 +213,12 @@ impl SocketTable {
         Ok(dropped_frame_count)
     }
 
-    fn attach_socket(&mut self, process: ProcessId, socket: UnixStream) -> io::Result<()> {
+    fn attach_socket(
+        &mut self,
+        process: ProcessId,
+        socket: UnixStream,
+        is_ready: bool,
+    ) -> io::Result<()> {
         let token = self.next_token;
         self.next_token += 1;
         socket.set_nonblocking(true)?;
@@ -220,7 +234,7 @@ impl SocketTable {
             socket,
             reader: MessageReader::default(),
             backlog: Vec::new(),
-            is_ready: false,
+            is_ready,
             is_paused: false,
         };
         self.connections.insert(token, connection);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use firemesh_node::api::Picture;
 use firemesh_node::clock::read_monotonic_clock;
-use firemesh_types::{FeedEvent, Monotonic, PictureEntry, TimeBase, UnitId};
+use firemesh_types::{FeedEvent, Monotonic, PictureEntry, TimeBase, TimeBound, UnitId};
 
 use super::ReportSink;
 use super::served_entry::{ServedEntry, list_served_entries};
@@ -30,7 +30,8 @@ struct Mirror {
     api_address: SocketAddr,
     slot_ms: u32,
     /// The time bases that the API may have used. It has several only if one was set during a request.
-    time_bases: Vec<Option<TimeBase>>,
+    time_bases: Vec<(Option<TimeBase>, Option<TimeBound>)>,
+    age_offsets_ms: BTreeMap<UnitId, u64>,
     /// The entries that the API may have served for each unit. It has several only for a unit that
     /// changed during a request. `None` means that the unit was not yet shown.
     entries: BTreeMap<UnitId, Vec<Option<PictureEntry>>>,
@@ -156,7 +157,8 @@ impl Mirror {
             process,
             api_address,
             slot_ms,
-            time_bases: vec![None],
+            time_bases: vec![(None, None)],
+            age_offsets_ms: BTreeMap::new(),
             entries: BTreeMap::new(),
             flagged_units: BTreeSet::new(),
             response: None,
@@ -174,25 +176,24 @@ impl Mirror {
             .as_ref()
             .is_some_and(|response| time >= response.request_time);
         for event in events {
+            let (last_base, last_bound) = self.time_bases[self.time_bases.len() - 1];
             match event {
-                FeedEvent::TimeSet(time_base) => {
-                    if !is_concurrent {
-                        self.time_bases.clear();
-                    }
-                    self.time_bases.push(Some(*time_base));
-                }
+                FeedEvent::TimeSet(base) => self.time_bases.push((Some(*base), last_bound)),
+                FeedEvent::TimeBoundSet(bound) => self.time_bases.push((last_base, Some(*bound))),
                 FeedEvent::Shown(entry) | FeedEvent::Restored(entry) => {
-                    let entries = self
-                        .entries
-                        .entry(entry.key.unit)
-                        .or_insert_with(|| vec![None]);
-                    if !is_concurrent {
-                        entries.clear();
-                    }
-                    entries.push(Some(PictureEntry {
+                    let entry = PictureEntry {
                         is_from_before_restart: matches!(event, FeedEvent::Restored(_)),
                         ..*entry
-                    }));
+                    };
+                    self.push_entry(entry, is_concurrent);
+                }
+                FeedEvent::AgeOffsetSet { unit, offset_ms } => {
+                    self.age_offsets_ms.insert(*unit, *offset_ms);
+                    if let Some(entry) =
+                        self.entries.get(unit).and_then(|entries| *entries.last()?)
+                    {
+                        self.push_entry(entry, is_concurrent);
+                    }
                 }
                 FeedEvent::KeyMarked(key) | FeedEvent::KeyRevoked(key) => {
                     _ = self.flagged_units.insert(key.unit)
@@ -200,7 +201,20 @@ impl Mirror {
                 _ => {}
             }
         }
+        if !is_concurrent {
+            self.time_bases.drain(..self.time_bases.len() - 1);
+        }
         result
+    }
+
+    fn push_entry(&mut self, mut entry: PictureEntry, is_concurrent: bool) {
+        let unit = entry.key.unit;
+        entry.age_offset_ms = self.age_offsets_ms.get(&unit).copied().unwrap_or(0);
+        let entries = self.entries.entry(unit).or_insert_with(|| vec![None]);
+        if !is_concurrent {
+            entries.clear();
+        }
+        entries.push(Some(entry));
     }
 
     fn compare_response(&mut self, response: &Response) -> Report {
@@ -217,12 +231,15 @@ impl Mirror {
             let is_match = |entry: &Option<PictureEntry>| match (entry, served) {
                 (Some(entry), Some(served)) => {
                     served.matches_entry(entry, self.flagged_units.contains(&unit))
-                        && (self.time_bases.iter()).any(|time_base| {
+                        && (self.time_bases.iter()).any(|(time_base, bound)| {
+                            let uncertainty_ms = (bound.zip(*time_base))
+                                .map_or(0, |(bound, base)| bound.compute_uncertainty_ms(base));
                             let times_ms = time_base.map(|time_base| {
                                 time_base.to_unix_ms(response.request_time)
                                     ..=time_base.to_unix_ms(response.response_time)
                             });
                             served.matches_age(entry, times_ms, self.slot_ms)
+                                && served.matches_max_age(uncertainty_ms)
                         })
                 }
                 (entry, served) => entry.is_none() && served.is_none(),
@@ -285,6 +302,7 @@ mod tests {
                 trust: Trust::Trusted,
                 suspicion: None,
                 is_from_before_restart: false,
+                age_offset_ms: 0,
             };
             mirror.apply_feed(
                 Monotonic::from_micros(10 * sequence),

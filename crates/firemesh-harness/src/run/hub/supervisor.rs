@@ -29,18 +29,21 @@ pub(super) struct Supervisor {
 }
 
 pub(super) enum ProcessCommand {
-    /// The socket becomes the node's standard input.
-    Start(StartCommand, UnixStream),
-    SnapshotDisk {
-        event_index: usize,
-    },
-    Kill {
-        disk: DiskMode,
-        event_index: usize,
-    },
+    Start(StartCommand, NodeLinks),
+    SnapshotDisk { event_index: usize },
+    Kill { disk: DiskMode, event_index: usize },
     Pause,
     Resume,
     ReplaceIdentity(Vec<u8>),
+}
+
+pub(super) struct NodeLinks {
+    /// It becomes the node's standard input.
+    pub socket: UnixStream,
+    /// Of a second radio. It becomes the standard output.
+    pub second_socket: Option<UnixStream>,
+    /// The `[backhaul]` table.
+    pub backhaul: Option<toml::Table>,
 }
 
 struct ProcessTable {
@@ -152,9 +155,9 @@ impl ProcessTable {
                 .map(|process| process.send_signal(signal))
         };
         match command {
-            ProcessCommand::Start(start, socket) => {
+            ProcessCommand::Start(start, links) => {
                 let child = self
-                    .spawn_node(radio, &start, socket)
+                    .spawn_node(radio, &start, links)
                     .context("cannot start it")?;
                 let id = ProcessId {
                     radio,
@@ -187,14 +190,14 @@ impl ProcessTable {
         &mut self,
         radio: usize,
         start: &StartCommand,
-        socket: UnixStream,
+        links: NodeLinks,
     ) -> anyhow::Result<Child> {
         let directory = self.directories.get_node_directory(radio);
         let api_port = match self.api_ports.entry(radio) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(directory.reserve_api_port()?),
         };
-        let config_path = directory.provision_node(&self.setup, start, api_port)?;
+        let config_path = directory.provision_node(&self.setup, start, api_port, links.backhaul)?;
         let log = File::options()
             .create(true)
             .append(true)
@@ -202,8 +205,10 @@ impl ProcessTable {
         Ok(Command::new(&self.executable)
             .args(["node", "--config"])
             .arg(config_path)
-            .stdin(OwnedFd::from(socket))
-            .stdout(Stdio::null())
+            .stdin(OwnedFd::from(links.socket))
+            .stdout(
+                (links.second_socket).map_or(Stdio::null(), |socket| OwnedFd::from(socket).into()),
+            )
             .stderr(log)
             // Ctrl-C then reaches only the launcher, which measures the nodes before it kills them.
             .process_group(0)

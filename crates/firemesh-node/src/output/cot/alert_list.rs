@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use firemesh_interop::cot::CotAlert;
+use firemesh_interop::cot::{AlarmType, CotAlert};
 use firemesh_types::{Fix, GnssFix, UnitId};
 
 use crate::alerts::{Alert, AlertEvaluator, AlertKind, AlertReport, IncompleteReason};
@@ -150,7 +150,7 @@ pub(super) fn convert_gap(reason: IncompleteReason, unit: UnitId) -> (Location, 
         },
         subject: reason.get_description().to_owned(),
         details: String::new(),
-        is_geofence_breach: false,
+        alarm_type: AlarmType::Custom,
     };
     (Location { unit, fix: None }, alert)
 }
@@ -174,18 +174,25 @@ pub(super) fn locate_alert(alert: &Alert) -> Location {
 }
 
 pub(super) fn convert_alert(alert: &Alert) -> CotAlert {
-    let unit_ids = Vec::from_iter(alert.unit_ids.iter().map(ToString::to_string));
+    let mut ids = Vec::from_iter(alert.unit_ids.iter().map(ToString::to_string));
+    ids.extend((alert.adsb_aircraft.iter()).map(|aircraft| format!("adsb-{}", aircraft.address)));
     let age = match (alert.kind, alert.position_age_ms) {
         (AlertKind::Overdue, _) => String::new(),
         (_, Some(age_ms)) => format!(", position {} s old", age_ms.div_ceil(1000)),
         (_, None) => ", position of unknown age".to_owned(),
     };
     CotAlert {
-        id: format!("{}-{}", to_variant_name(&alert.kind), unit_ids.join("-")),
+        id: format!("{}-{}", to_variant_name(&alert.kind), ids.join("-")),
         title: alert.kind.get_title(),
         subject: alert.callsigns.join(" and "),
         details: alert.describe_details() + &age,
-        is_geofence_breach: alert.kind == AlertKind::InsideBurnedGround,
+        alarm_type: match alert.kind {
+            AlertKind::Emergency => AlarmType::Distress,
+            AlertKind::InsideBurnedGround
+            | AlertKind::InsideDropZone
+            | AlertKind::InsideNoFlyZone => AlarmType::GeofenceBreach,
+            _ => AlarmType::Custom,
+        },
     }
 }
 

@@ -19,6 +19,8 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 const CANCELLATION_COUNT: u8 = 3;
 /// An alert's cancellations have all been sent this long after its end. A kill may come first.
 const CANCELLATION_DURATION_MS: u64 = (CANCELLATION_COUNT as u64 + 2) * 1000;
+/// Exceeds the time for which a dead connection to a server can go unnoticed.
+const ENDED_ALERT_RETENTION: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct AlertStream {
@@ -30,6 +32,8 @@ pub(super) struct AlertStream {
     /// Delivers the alerts that an earlier boot may have left in the clients' lists.
     earlier_alert_receiver: Option<mpsc::Receiver<Vec<Alert>>>,
     earlier_alerts: Vec<Alert>,
+    /// With the time of the last cancellation. Only `repeat_alerts` starts the list.
+    ended_alerts: Option<VecDeque<(Instant, Arc<SharedAlert>)>>,
 }
 
 struct SentAlert {
@@ -60,6 +64,19 @@ impl AlertStream {
             earlier_alert_receiver: Some(receiver),
             ..Self::default()
         })
+    }
+
+    /// Starts a new connection. It gets every active alert, and the cancellations that the previous
+    /// one may have lost.
+    pub fn repeat_alerts(&mut self) {
+        let now = Instant::now();
+        self.due_indices.clear();
+        for sent in &mut self.sent_alerts {
+            *sent = SentAlert::new(Arc::clone(&sent.alert), now);
+        }
+        let ended_alerts = self.ended_alerts.replace(VecDeque::new());
+        self.add_new_alerts(ended_alerts.into_iter().flatten().map(|ended| ended.1), now);
+        (self.sent_alerts).dedup_by(|left, right| left.alert.id == right.alert.id);
     }
 
     /// Counts earlier alerts as sent, so that those which are not active get cancelled. Only a
@@ -124,8 +141,15 @@ impl AlertStream {
                         (sent.cancellation_count + 1, now)
                 }
             }
-            sent.cancellation_count <= CANCELLATION_COUNT
+            let is_finished = sent.cancellation_count > CANCELLATION_COUNT;
+            if let Some(ended_alerts) = self.ended_alerts.as_mut().filter(|_| is_finished) {
+                ended_alerts.push_back((now, Arc::clone(&sent.alert)));
+            }
+            !is_finished
         });
+        if let Some(ended_alerts) = &mut self.ended_alerts {
+            ended_alerts.retain(|(time, _)| now - *time < ENDED_ALERT_RETENTION);
+        }
         self.add_new_alerts(list.alerts.iter().cloned(), now);
         let due_alerts = (0..)
             .zip(&self.sent_alerts)

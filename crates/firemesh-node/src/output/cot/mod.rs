@@ -1,33 +1,48 @@
-//! Cursor-on-Target over TCP and UDP.
+//! Cursor-on-Target over TCP and UDP, and to a TAK Server.
 
 mod alert_list;
 mod alerts;
+mod chat;
+mod input;
 mod perimeter;
 mod source;
+mod tak_server;
+mod zones;
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::net::{SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
+use std::net::{
+    IpAddr, Ipv4Addr, Shutdown, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket,
+};
 use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use firemesh_interop::cot::{CotStyle, PingCounter, encode_pong};
+use firemesh_interop::adsb::AdsbTrack;
+use firemesh_interop::cot::{CotStyle, encode_pong};
+use firemesh_types::UnitProfile;
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, recv};
 use serde::Deserialize;
 use socket2::{SockRef, TcpKeepalive};
 
 use self::alert_list::AlertListBuilder;
 use self::alerts::AlertStream;
+use self::chat::ChatStream;
+use self::input::{ClientInput, Peer};
 use self::perimeter::PerimeterStream;
 use self::source::EventSource;
-use super::copy_tracks;
-use crate::alerts::{AlertEvaluator, AlertKind};
-use crate::clock::read_wall_clock_ms;
+pub use self::tak_server::{CertificateFile, TakServerConfig};
+use self::zones::ZoneStream;
+use super::{copy_tracks, read_output_time_ms};
+use crate::adsb::list_shown_tracks;
+use crate::alerts::{AlertEvaluator, AlertKind, find_stand_down};
+use crate::api::to_variant_name;
+use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
 use crate::handle::NodeHandle;
 use crate::link::{LinkHealth, check_route_avoids_radio};
+use crate::messages::MessageBoard;
 use crate::setting::{SettingError, ensure_setting};
 use crate::tcp_listener::bind_tcp_listener;
 use crate::udp_socket::{create_udp_socket, is_interface_missing};
@@ -47,6 +62,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Only a write shows that a client has gone, so an idle connection is probed this often.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Input waits while this many answers do.
+const MAX_REPLY_COUNT: usize = 16;
+
 /// The `[output.cot]` table.
 #[derive(Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -55,10 +73,15 @@ pub struct CotConfig {
     pub udp_destination: Option<SocketAddrV4>,
     /// Required for multicast, because the default route may lead to the radio.
     pub udp_interface: Option<String>,
+    pub tak_server: Option<TakServerConfig>,
     /// Each unit is sent once in this interval.
     pub interval_ms: u32,
     pub alert_kinds: Vec<AlertKind>,
     pub send_perimeter: bool,
+    /// The TCP clients whose emergencies, chat and hazards the node signs. `None` stands for all.
+    pub input_from: Option<Vec<IpAddr>>,
+    /// The TCP clients that may also draw safety zones and escape routes, which crews rely on.
+    pub safety_zones_from: Vec<IpAddr>,
     pub style: CotStyle,
 }
 
@@ -68,9 +91,12 @@ impl Default for CotConfig {
             tcp_listen: None,
             udp_destination: None,
             udp_interface: None,
+            tak_server: None,
             interval_ms: 1000,
             alert_kinds: AlertKind::ALL.into(),
             send_perimeter: true,
+            input_from: None,
+            safety_zones_from: Vec::new(),
             style: CotStyle::default(),
         }
     }
@@ -80,8 +106,10 @@ impl CotConfig {
     pub(crate) fn validate(&self) -> Result<(), SettingError> {
         ensure_setting!(
             "output.cot",
-            self.tcp_listen.is_some() || self.udp_destination.is_some(),
-            "expected tcp_listen or udp_destination"
+            self.tcp_listen.is_some()
+                || self.udp_destination.is_some()
+                || self.tak_server.is_some(),
+            "expected tcp_listen or udp_destination, or the table tak_server"
         );
         let max_interval_ms = u32::from(self.style.stale_after_s) * 500;
         ensure_setting!(
@@ -98,7 +126,7 @@ impl CotConfig {
                 "udp_destination {destination} needs udp_interface, to keep CoT off the radio"
             );
         }
-        Ok(())
+        (self.tak_server.iter()).try_for_each(TakServerConfig::validate)
     }
 }
 
@@ -110,16 +138,21 @@ pub(super) fn start_output(
 ) -> anyhow::Result<()> {
     config.validate()?;
     let batch_count = MIN_BATCH_COUNT.max(config.interval_ms.div_ceil(MAX_BATCH_INTERVAL_MS));
+    // No selection of alerts leaves out a call for help.
+    let emergency = (!config.alert_kinds.is_empty()).then_some(AlertKind::Emergency);
+    let alert_kinds = Vec::from_iter(config.alert_kinds.iter().copied().chain(emergency));
     let builder = AlertListBuilder {
         handle: handle.clone(),
         alerts: alerts.clone(),
-        alert_kinds: config.alert_kinds.clone(),
+        alert_kinds: alert_kinds.clone(),
     };
     let events = EventSource {
         alert_list: builder.start()?,
         handle: handle.clone(),
         alerts: alerts.clone(),
-        alert_kinds: config.alert_kinds.clone(),
+        alert_kinds,
+        input_from: config.input_from.clone(),
+        safety_zones_from: config.safety_zones_from.clone(),
         send_perimeter: config.send_perimeter,
         style: config.style.clone(),
         batch_interval: Duration::from_millis(config.interval_ms.into()) / batch_count,
@@ -151,6 +184,9 @@ pub(super) fn start_output(
                 )
             })?;
     }
+    if let Some(server) = &config.tak_server {
+        tak_server::start_client(server, events.clone(), radio_interface)?;
+    }
     if let Some(address) = config.tcp_listen {
         let listener =
             bind_tcp_listener(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -161,20 +197,62 @@ pub(super) fn start_output(
     Ok(())
 }
 
+/// Adds the unit's assigned name and its duty state to the callsign.
+fn label_profile(profile: &UnitProfile, board: &MessageBoard) -> UnitProfile {
+    let mut callsign = match board.get_name(profile.unit) {
+        Some(name) => format!("{name} ({})", profile.callsign),
+        None => profile.callsign.clone(),
+    };
+    if find_stand_down(board, profile.unit).is_some() {
+        let state = to_variant_name(&board.get_duty_state(profile.unit));
+        callsign += &format!(" [{}]", state.replace('_', " ").to_uppercase());
+    }
+    UnitProfile {
+        callsign,
+        ..*profile
+    }
+}
+
 impl EventSource {
+    /// Each track belongs to one batch of the interval.
+    fn encode_adsb_tracks(&self, batch_index: usize) -> Vec<String> {
+        let (tracks, now_ms) = self.handle.read_state(|state| {
+            let mut tracks = list_shown_tracks(state, read_monotonic_clock());
+            tracks.retain(|track| track.address.0 as usize % self.batch_count == batch_index);
+            let name_reporter = |track: AdsbTrack| {
+                let reporter = track.reporter.unwrap_or(state.own_unit);
+                (track, state.get_callsign(reporter).to_owned())
+            };
+            (
+                Vec::from_iter(tracks.into_iter().map(name_reporter)),
+                read_output_time_ms(state),
+            )
+        });
+        let rivals = tracks.chunk_by(|left, right| left.0.address == right.0.address);
+        (rivals.flat_map(|tracks| tracks.iter().enumerate()))
+            .map(|(rank, (track, reporter))| {
+                self.style.encode_adsb_track(track, rank, reporter, now_ms)
+            })
+            .collect()
+    }
+
     /// Calls `send_batch` until it fails. A slow call delays the next batch, and no position queues.
     fn send_batches(
         &self,
-        mut alert_stream: AlertStream,
+        alert_stream: &mut AlertStream,
+        zone_stream: &mut ZoneStream,
         mut perimeter_stream: PerimeterStream,
         mut send_batch: impl FnMut(Vec<String>) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut deadline = Instant::now();
-        let mut shape_events = VecDeque::new();
+        let (mut shape_events, mut chat_stream) = (VecDeque::new(), ChatStream::default());
         for batch_index in (0..self.batch_count).cycle() {
             let is_lookup_due = batch_index.is_multiple_of(MIN_BATCH_COUNT as usize);
+            let mut chat_events = Vec::new();
             if is_lookup_due {
                 alert_stream.look_up_alerts(self)?;
+                chat_events = chat_stream.encode_due_events(self);
+                zone_stream.look_up_zones(self);
             }
             if is_lookup_due && shape_events.is_empty() && self.send_perimeter {
                 shape_events = perimeter_stream.encode_due_events(self).into();
@@ -185,11 +263,16 @@ impl EventSource {
                     (batch_index..state.units.len()).step_by(self.batch_count),
                 )
             });
+            let board = self.handle.get_message_board();
             let events = tracks.iter().filter_map(|track| {
-                (self.style).encode_event(&track.profile, &track.entry, track.age_ms, track.now_ms)
+                let profile = label_profile(&track.profile, &board);
+                (self.style).encode_event(&profile, &track.entry, track.age_ms, track.now_ms)
             });
+            let events = events.chain(self.encode_adsb_tracks(batch_index));
             let extra_events = [
                 take_batch_share(|| alert_stream.encode_next_event(self)),
+                chat_events,
+                take_batch_share(|| zone_stream.encode_next_event(self)),
                 take_batch_share(|| shape_events.pop_front()),
             ];
             let mut events = events.chain(extra_events.into_iter().flatten()).peekable();
@@ -221,7 +304,7 @@ fn send_datagrams(
     avoided_interface: Option<&str>,
     destination: SocketAddrV4,
     events: &EventSource,
-    alert_stream: AlertStream,
+    mut alert_stream: AlertStream,
     perimeter_stream: PerimeterStream,
 ) -> io::Result<()> {
     let health = LinkHealth::default();
@@ -229,7 +312,8 @@ fn send_datagrams(
     events
         .handle
         .update_state(|state| state.outputs.push(output));
-    events.send_batches(alert_stream, perimeter_stream, |batch| {
+    let zone_stream = &mut ZoneStream::default();
+    events.send_batches(&mut alert_stream, zone_stream, perimeter_stream, |batch| {
         if batch.is_empty() {
             return Ok(());
         }
@@ -273,7 +357,7 @@ fn accept_clients(listener: &TcpListener, events: &Arc<EventSource>) {
     }
 }
 
-fn serve_client(mut stream: TcpStream, events: &EventSource) -> io::Result<()> {
+fn serve_client(stream: TcpStream, events: &EventSource) -> io::Result<()> {
     stream.set_nodelay(true)?;
     stream.set_write_timeout(Some(STALL_TIMEOUT))?;
     let socket = SockRef::from(&stream);
@@ -283,23 +367,49 @@ fn serve_client(mut stream: TcpStream, events: &EventSource) -> io::Result<()> {
     socket.set_linger(Some(Duration::ZERO))?;
     let keepalive = TcpKeepalive::new().with_time(PROBE_INTERVAL);
     socket.set_tcp_keepalive(&keepalive.with_interval(PROBE_INTERVAL))?;
-    let mut request = [0; 4096];
-    let (mut ping_counter, mut written_at) = (PingCounter::default(), Instant::now());
+    let address = stream
+        .peer_addr()
+        .map_or(Ipv4Addr::UNSPECIFIED.into(), |peer| peer.ip());
+    let (sender, replies) = mpsc::sync_channel(MAX_REPLY_COUNT);
+    let stream = &stream;
+    thread::scope(|scope| {
+        // Input has its own thread, so that an emergency waits for no write and outlasts a failed one.
+        let read_input = move || {
+            let peer = Peer::Client(address.to_canonical());
+            let result = ClientInput::new(events, peer, sender).read_events(stream);
+            // The failed read has taken the socket's error, so the writer needs another.
+            result.or_else(|_| stream.shutdown(Shutdown::Both))
+        };
+        (thread::Builder::new().name("cot-input".into())).spawn_scoped(scope, read_input)?;
+        let result = write_events(stream, events, replies);
+        let _ = stream.shutdown(Shutdown::Read);
+        result
+    })
+}
+
+fn write_events(
+    mut stream: &TcpStream,
+    events: &EventSource,
+    replies: Receiver<String>,
+) -> io::Result<()> {
+    let mut written_at = Instant::now();
     events.send_batches(
-        AlertStream::default(),
+        &mut AlertStream::default(),
+        &mut ZoneStream::default(),
         PerimeterStream::for_stream(),
         |mut batch| {
-            let pong_count = match recv(&stream, &mut request, RecvFlags::DONTWAIT) {
-                // A client may close its sending side and keep reading. One that has closed both
-                // acknowledges keepalives for a minute, but answers data with a reset.
-                Ok((0, _)) => {
-                    usize::from(batch.is_empty() && written_at.elapsed() >= PROBE_INTERVAL)
+            batch.extend(replies.try_iter().take(MAX_REPLY_COUNT));
+            if batch.is_empty() && written_at.elapsed() >= PROBE_INTERVAL {
+                match replies.try_recv() {
+                    Ok(reply) => batch.push(reply),
+                    // A client may close its sending side and keep reading. One that has closed both
+                    // acknowledges keepalives for a minute, but answers data with a reset.
+                    Err(TryRecvError::Disconnected) => {
+                        batch.push(encode_pong(read_wall_clock_ms()))
+                    }
+                    Err(TryRecvError::Empty) => {}
                 }
-                Ok((length, _)) => ping_counter.count_pings(&request[..length]),
-                Err(Errno::AGAIN | Errno::INTR) => 0,
-                Err(error) => return Err(error.into()),
-            };
-            batch.extend((0..pong_count).map(|_| encode_pong(read_wall_clock_ms())));
+            }
             if !batch.is_empty() {
                 written_at = Instant::now();
             }

@@ -1,5 +1,6 @@
 //! What the events of every CoT destination are made from.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use firemesh_interop::cot::CotStyle;
@@ -15,6 +16,8 @@ pub(super) struct EventSource {
     pub alert_list: AlertListClient,
     pub alert_kinds: Vec<AlertKind>,
     pub send_perimeter: bool,
+    pub input_from: Option<Vec<IpAddr>>,
+    pub safety_zones_from: Vec<IpAddr>,
     pub style: CotStyle,
     pub batch_count: usize,
     pub batch_interval: Duration,

@@ -1,27 +1,33 @@
 //! The most threatening drones as MAVLink ADSB_VEHICLE reports, for the unit's own autopilot.
 
 mod outage;
+mod reported;
 mod velocity;
+mod zones;
 
 use std::num::NonZeroU8;
 use std::thread;
 use std::time::Duration;
 
-use firemesh_alerts::{AgedFix, Separation, compute_closest_approach};
+use firemesh_alerts::{AgedFix, AlertConfig, compute_closest_approach};
 use firemesh_interop::geoid::Geoid;
 use firemesh_interop::mavlink::{make_adsb_vehicle, make_pilot_warning, make_traffic_warning};
-use firemesh_types::{Fix, GnssFix, Trust, UnitKind};
+use firemesh_types::{Fix, GnssFix, Trust, UnitKind, UnitProfile};
 use serde::Deserialize;
 
 use self::outage::{OutageAnnouncer, describe_outage};
+use self::reported::{ReportedConflict, list_reported_conflicts};
 use self::velocity::VelocityEstimator;
+use self::zones::ZoneAnnouncer;
 use super::{Track, copy_tracks};
-use crate::alerts::AlertEvaluator;
+use crate::adsb::list_tracks;
+use crate::alerts::{AlertEvaluator, find_stand_down};
 use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
 use crate::link::LinkAddress;
 use crate::position::{
     Autopilot, GeoidSeparation, OwnPosition, PositionConfig, PositionSource, get_default_system_id,
+    start_duty_updates,
 };
 use crate::setting::{SettingError, ensure_setting};
 
@@ -101,7 +107,8 @@ pub(super) fn start_output(
     radio_interface: Option<&str>,
 ) -> anyhow::Result<()> {
     config.validate(None)?;
-    let (alerts, separation) = (alerts.clone(), alerts.get_config().separation);
+    let (alerts, thresholds) = (alerts.clone(), *alerts.get_config());
+    let has_duty_source = source.autopilot.is_some();
     let vehicle_count = config.vehicle_count;
     let autopilot = match source.autopilot {
         Some(autopilot) if autopilot.link.address == config.link => autopilot,
@@ -109,10 +116,14 @@ pub(super) fn start_output(
             config.link.clone(),
             config.system_id,
             radio_interface,
+            handle.clone(),
             source.own_position.clone(),
             None,
         )?,
     };
+    if !has_duty_source {
+        start_duty_updates(autopilot.clone(), handle.clone())?;
+    }
     let output = (
         format!("mavlink {}", config.link),
         autopilot.link.health.clone(),
@@ -126,6 +137,7 @@ pub(super) fn start_output(
         geoid: Geoid::default(),
         velocities: VelocityEstimator::default(),
         outages: OutageAnnouncer::default(),
+        zones: ZoneAnnouncer::default(),
     };
     thread::Builder::new()
         .name("traffic".into())
@@ -142,18 +154,29 @@ pub(super) fn start_output(
                             .is_some_and(|fix| is_parked_beside(&fix, &own.fix))
                     });
                 }
+                let mut conflicts = sender.list_reported_conflicts(own_fix, &thresholds);
                 if round % WARNING_PERIOD == 0 {
-                    sender.send_warning(&drones, own_fix);
+                    (sender.send_reported_warning(conflicts.first(), own_fix))
+                        .or_else(|| sender.send_warning(&drones, own_fix, &thresholds));
                 }
+                conflicts.retain(|conflict| {
+                    !conflict.is_known_to_autopilot && conflict.aged_fix.age_ms <= MAX_AGE_MS
+                });
+                // Unauthenticated tracks leave half of the reports to the mesh's.
+                conflicts.truncate(usize::from(vehicle_count).div_ceil(2));
+                let unit_count = usize::from(vehicle_count) - conflicts.len();
                 sender.announce_outage(&alerts);
+                sender.announce_zone(own_fix, &thresholds);
                 let threat_indexes =
-                    select_threats(&drones, own_fix, &separation, vehicle_count.into(), round);
+                    select_threats(&drones, own_fix, &thresholds, unit_count, round);
                 // Even pacing keeps a serial link's and the autopilot's queues short.
                 for rank in 0..usize::from(vehicle_count) {
-                    if let Some(&unit_index) = threat_indexes.get(rank) {
+                    if let Some(conflict) = conflicts.get(rank) {
+                        sender.send_vehicle(&conflict.profile, conflict.aged_fix, own_fix);
+                    } else if let Some(&unit_index) = threat_indexes.get(rank - conflicts.len()) {
                         sender.send_report(unit_index, own_fix);
                     }
-                    thread::sleep(REPORT_INTERVAL / vehicle_count.into());
+                    thread::sleep(REPORT_INTERVAL / u32::from(vehicle_count));
                 }
             }
         })?;
@@ -168,6 +191,7 @@ struct TrafficSender {
     geoid: Geoid,
     velocities: VelocityEstimator,
     outages: OutageAnnouncer,
+    zones: ZoneAnnouncer,
 }
 
 impl TrafficSender {
@@ -179,6 +203,13 @@ impl TrafficSender {
         self.autopilot.set_node_health(outage.is_none());
         if let Some(text) = self.outages.select_text(outage) {
             self.autopilot.send_message(&make_pilot_warning(text));
+        }
+    }
+
+    fn announce_zone(&mut self, own_fix: Option<AgedFix>, thresholds: &AlertConfig) {
+        let own_fix = own_fix.filter(|own| own.age_ms <= MAX_WARNING_AGE_MS);
+        if let Some(text) = self.zones.select_text(&self.handle, own_fix, thresholds) {
+            self.autopilot.send_message(&make_pilot_warning(&text));
         }
     }
 
@@ -223,7 +254,16 @@ impl TrafficSender {
             .read_state(|state| copy_tracks(state, [unit_index])))
         .pop()?;
         self.fill_velocity(&mut track);
-        let AgedFix { fix, age_ms } = get_reportable_fix(&track)?;
+        self.send_vehicle(&track.profile, get_reportable_fix(&track)?, own_fix);
+        Some(())
+    }
+
+    fn send_vehicle(
+        &mut self,
+        profile: &UnitProfile,
+        AgedFix { fix, age_ms }: AgedFix,
+        own_fix: Option<AgedFix>,
+    ) {
         // The autopilot ignores a report without an altitude.
         let own_fix = own_fix.map_or(fix, |own| self.fill_own_altitude(own).fix);
         let mut separation_m = self.get_separation_m(&own_fix.to_gnss_fix());
@@ -235,19 +275,63 @@ impl TrafficSender {
                 geoid_separation_m,
             );
         }
-        let report = make_adsb_vehicle(&track.profile, &fix, &own_fix, separation_m, age_ms);
+        let report = make_adsb_vehicle(profile, &fix, &own_fix, separation_m, age_ms);
         self.autopilot.send_message(&report);
+    }
+
+    fn list_reported_conflicts(
+        &self,
+        own_fix: Option<AgedFix>,
+        thresholds: &AlertConfig,
+    ) -> Vec<ReportedConflict> {
+        let tracks = (self.handle).read_state(|state| list_tracks(state, read_monotonic_clock()));
+        let own_fix = own_fix.filter(|own| own.age_ms <= MAX_WARNING_AGE_MS);
+        own_fix.map_or_else(Vec::new, |own| {
+            list_reported_conflicts(&tracks, &own, thresholds)
+        })
+    }
+
+    fn send_reported_warning(
+        &self,
+        conflict: Option<&ReportedConflict>,
+        own_fix: Option<AgedFix>,
+    ) -> Option<()> {
+        let ReportedConflict {
+            profile, aged_fix, ..
+        } = conflict?;
+        let warning = make_traffic_warning(profile, &aged_fix.fix, &own_fix?.fix, "on ADS-B");
+        self.autopilot.send_message(&warning);
         Some(())
     }
 
     /// ADSB_VEHICLE cannot express doubt, so the pilot is told of the nearest doubtful drone.
-    fn send_warning(&mut self, drones: &[Track], own_fix: Option<AgedFix>) -> Option<()> {
+    /// A crewed aircraft in conflict comes first, because autopilots' own margins are smaller.
+    fn send_warning(
+        &mut self,
+        drones: &[Track],
+        own_fix: Option<AgedFix>,
+        thresholds: &AlertConfig,
+    ) -> Option<()> {
         let own = self.fill_own_altitude(own_fix?);
         let own_fix = own.fix;
         let has_own_altitude = own_fix.altitude_hae_m.is_some() && own.age_ms <= MAX_AGE_MS;
+        let board = self.handle.get_message_board();
         let warnings = drones.iter().filter_map(|track| {
-            let fix = track.entry.report.fix?;
+            let (fix, kind) = (track.entry.report.fix?, track.profile.kind);
+            if find_stand_down(&board, track.profile.unit)
+                .is_some_and(|state| state.is_in_effect(kind, Some(fix)))
+            {
+                return None;
+            }
+            let is_aircraft_conflict = kind == UnitKind::Aircraft
+                && get_reportable_fix(track).is_some_and(|other| {
+                    let separation = thresholds.get_separation(kind);
+                    compute_closest_approach(&own, &other, &separation).separation_ratio < 1.0
+                });
+            let distance_m = own_fix.compute_distance_m(&fix);
             let cause = match (track.age_ms, track.entry.trust) {
+                _ if is_aircraft_conflict => "conflict".to_owned(),
+                _ if distance_m > WARNING_RADIUS_M => return None,
                 (None, _) => "age unknown".to_owned(),
                 (Some(age_ms), _) if age_ms > MAX_WARNING_AGE_MS => return None,
                 (Some(age_ms), _) if age_ms > MAX_AGE_MS => {
@@ -261,11 +345,9 @@ impl TrafficSender {
                 (_, Trust::Trusted) => return None,
             };
             let warning = make_traffic_warning(&track.profile, &fix, &own_fix, &cause);
-            Some((own_fix.compute_distance_m(&fix), warning))
+            Some(((!is_aircraft_conflict, distance_m as u32), warning))
         });
-        let (_, warning) = warnings
-            .filter(|(distance_m, _)| *distance_m <= WARNING_RADIUS_M)
-            .min_by(|left, right| left.0.total_cmp(&right.0))?;
+        let (_, warning) = warnings.min_by_key(|(rank, _)| *rank)?;
         self.autopilot.send_message(&warning);
         Some(())
     }
@@ -278,7 +360,7 @@ impl TrafficSender {
 fn select_threats(
     drones: &[Track],
     mut own_fix: Option<AgedFix>,
-    separation: &Separation,
+    thresholds: &AlertConfig,
     vehicle_count: usize,
     round: usize,
 ) -> Vec<usize> {
@@ -289,9 +371,16 @@ fn select_threats(
     let mut threats: Vec<_> = (drones.iter())
         .filter_map(|track| {
             let fix = get_reportable_fix(track)?;
-            let min_ratio = f64::from(track.entry.trust != Trust::Trusted);
+            let min_ratio = if track.entry.trust == Trust::Trusted {
+                -1.0
+            } else {
+                1.0
+            };
             let ratio = own_fix.map_or(0.0, |own| {
-                compute_closest_approach(&own, &fix, separation).threat_rank
+                let separation = thresholds.get_separation(track.profile.kind);
+                let rank = compute_closest_approach(&own, &fix, &separation).threat_rank;
+                // No number of drones displaces a crewed aircraft in conflict.
+                rank - f64::from(rank < 1.0 && track.profile.kind == UnitKind::Aircraft)
             });
             Some((ratio.max(min_ratio), track.profile.unit.to_index()))
         })
@@ -329,7 +418,7 @@ fn copy_other_drones(handle: &NodeHandle) -> Vec<Track> {
     handle.read_state(|state| {
         let profiles = state.units.iter().flatten().map(|unit| &unit.profile);
         let drones =
-            profiles.filter(|other| other.kind == UnitKind::Drone && other.unit != state.own_unit);
+            profiles.filter(|other| other.kind.is_airborne() && other.unit != state.own_unit);
         copy_tracks(state, drones.map(|drone| drone.unit.to_index()))
     })
 }
@@ -401,6 +490,7 @@ mod tests {
                 trust,
                 suspicion: None,
                 is_from_before_restart: false,
+                age_offset_ms: 0,
             }));
         }
         NodeHandle::new(state, drop)
@@ -412,7 +502,7 @@ mod tests {
         let indexes = select_threats(
             &copy_other_drones(&node),
             get_signed_fix(&node),
-            &Separation::default(),
+            &AlertConfig::default(),
             10,
             1,
         );
@@ -435,7 +525,7 @@ mod tests {
         let indexes = select_threats(
             &copy_other_drones(&node),
             get_signed_fix(&node),
-            &Separation::default(),
+            &AlertConfig::default(),
             2,
             0,
         );
@@ -479,7 +569,7 @@ mod tests {
                 select_threats(
                     &copy_other_drones(&node),
                     own_fix,
-                    &Separation::default(),
+                    &AlertConfig::default(),
                     2,
                     round,
                 )

@@ -25,6 +25,9 @@ pub struct StandInConfig {
     pub wall_clock_offset_ms: i64,
     /// Whether the harness tracks which writes would survive a power loss.
     pub tracks_synced_writes: bool,
+    /// The node has no radio, and the socket carries only its feed and the harness's commands.
+    #[serde(default)]
+    pub is_absent: bool,
     pub profile: RadioProfile,
 }
 
@@ -52,7 +55,19 @@ impl StandInRadio {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         nice(NICE_INCREMENT)?;
         set_wall_clock_offset_ms(config.wall_clock_offset_ms);
-        Ok(Self {
+        Ok(Self::new(config, socket))
+    }
+
+    /// The socket of a second radio is inherited as standard output.
+    pub fn open_second(config: &StandInConfig) -> io::Result<Self> {
+        Ok(Self::new(
+            config,
+            io::stdout().as_fd().try_clone_to_owned()?.into(),
+        ))
+    }
+
+    fn new(config: &StandInConfig, socket: UnixStream) -> Self {
+        Self {
             profile: config.profile,
             pacer: (!config.profile.has_send_reports).then(|| Pacer::new(config.profile)),
             socket,
@@ -60,7 +75,7 @@ impl StandInRadio {
             outgoing: Vec::new(),
             encoded_events: Vec::new(),
             dwell_index: None,
-        })
+        }
     }
 }
 

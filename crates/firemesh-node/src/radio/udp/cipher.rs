@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use firemesh_proto::wire::record::requires_hop_key;
+use firemesh_proto::wire::sync_frame::requires_hop_key;
 use firemesh_types::{FrameType, HopKey, Monotonic};
 
 use super::envelope::{DatagramKey, Envelope, Tag};
@@ -157,7 +157,7 @@ mod tests {
         });
         assert_eq!(
             Vec::from_iter(kinds),
-            [FrameKind::Record, FrameKind::KeyRequest]
+            [FrameKind::Sync, FrameKind::KeyRequest]
         );
     }
 

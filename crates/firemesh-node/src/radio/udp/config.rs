@@ -53,7 +53,7 @@ impl Default for UdpConfig {
 }
 
 impl UdpConfig {
-    pub(super) fn get_listen_address(&self) -> SocketAddrV4 {
+    pub(crate) fn get_listen_address(&self) -> SocketAddrV4 {
         let port = self.destinations[0].port();
         (self.listen).unwrap_or(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, port))
     }

@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use firemesh_types::{FrameType, HopKey, Monotonic, RadioProfile};
-use rustix::net::{RecvFlags, recv};
 
 use super::pacer::Pacer;
 use super::{BroadcastRepeater, FlushOutcome, Radio, RadioEvent};
@@ -29,7 +28,7 @@ use duplicates::DuplicateDetector;
 use envelope::{DatagramKey, ENVELOPE_BYTES};
 use interface::{Interface, find_repeater};
 use network::{NetworkMonitor, NetworkState};
-use sockets::open_sockets;
+use sockets::{ReceiveBuffer, open_sockets};
 
 const IP_AND_UDP_HEADER_BYTES: u16 = 28;
 /// What an IP packet of this radio adds to its frame.
@@ -62,6 +61,8 @@ pub struct UdpRadio {
     /// The time of the first datagram that was sent since any was received.
     unanswered_since: Option<Monotonic>,
     duplicate_detector: DuplicateDetector,
+    /// It cuts a longer datagram short, which then fails authentication.
+    buffer: ReceiveBuffer,
     cipher: DatagramCipher,
     /// Holds each frame with the key that was in use when it was queued.
     pacer: Pacer<DatagramKey>,
@@ -93,6 +94,7 @@ impl UdpRadio {
             send_error: None,
             unanswered_since: None,
             duplicate_detector: DuplicateDetector::default(),
+            buffer: ReceiveBuffer::new(usize::from(profile.max_frame_bytes) + ENVELOPE_BYTES),
             cipher: DatagramCipher::new()?,
             pacer: Pacer::new(profile),
             next_receive_time: Monotonic::default(),
@@ -200,14 +202,9 @@ impl Radio for UdpRadio {
 
     fn receive(&mut self, deliver: &mut dyn FnMut(RadioEvent<'_>)) -> io::Result<()> {
         let now = read_monotonic_clock();
-        // A longer datagram is cut short, and then fails authentication.
-        let mut buffer = vec![0; usize::from(self.profile.max_frame_bytes) + ENVELOPE_BYTES];
         for datagram_count in 0..RECEIVE_BATCH_SIZE {
-            let Ok((length, _)) = recv(
-                self.get_receive_socket(),
-                &mut buffer[..],
-                RecvFlags::empty(),
-            ) else {
+            let socket = self.sockets.first().unwrap_or(&self.idle_socket);
+            let Ok((datagram, wait)) = self.buffer.read_datagram(socket) else {
                 self.has_backlog = false;
                 self.next_receive_time = match datagram_count {
                     0 => now,
@@ -217,9 +214,12 @@ impl Radio for UdpRadio {
                 return Ok(());
             };
             self.unanswered_since = None;
-            match self.cipher.decrypt(&buffer[..length], now) {
+            match self.cipher.decrypt(datagram, now) {
                 Ok((tag, frame)) => {
                     self.duplicate_detector.add_tag(tag);
+                    deliver(RadioEvent::Arrival(
+                        read_monotonic_clock().saturating_sub(wait),
+                    ));
                     deliver(RadioEvent::Frame(frame));
                 }
                 Err(Rejection::Undecryptable) => self.undecryptable_count += 1,
@@ -414,7 +414,10 @@ mod tests {
                 let datagram = device.encrypt(fallback_key, b"");
                 peer.send(&datagram).unwrap();
             }
-            radio.receive(&mut |_| received_count += 1).unwrap();
+            let mut count_frame = |event: RadioEvent<'_>| {
+                received_count += usize::from(matches!(event, RadioEvent::Frame(_)));
+            };
+            radio.receive(&mut count_frame).unwrap();
             std::thread::sleep(Duration::from_millis(100));
             radio.transmit(vec![0; 100], FrameType::Relay);
             let expected = FlushOutcome {

@@ -1,0 +1,1 @@
+"""Emergencies, duty states and orders on a small fleet."""

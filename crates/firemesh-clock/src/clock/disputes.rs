@@ -1,0 +1,203 @@
+//! What the node does when its receiver or its neighbours contradict its time. Two intervals that do
+//! not overlap cannot both be right. The wall clock at boot is one vote, and decides nothing alone.
+
+use std::time::Duration;
+
+use firemesh_types::{Monotonic, TimeBase, UnitId};
+
+use super::Clock;
+use crate::neighbours::{Answer, MAX_TRANSIT_MICROS, RECENT, TimeSource, is_same_time, supports};
+use crate::receiver::{CONFLICT_MICROS, JUMP_LIMIT_MICROS};
+
+/// After its first time, the node waits this long for the answers that could outvote it.
+const VOTING_PERIOD: Duration = Duration::from_secs(2);
+/// Without the wall clock's support, no majority stops a node that more units have agreed with.
+const MAX_MINORITY_COUNT: usize = 3;
+/// A request draws too few answers to outvote more units.
+const MAX_OUTVOTED_COUNT: usize = 16;
+/// No frame waits this long for the air.
+const MAX_QUEUE_DELAY_MICROS: i64 = 60_000_000;
+/// Stale frames must arrive for this long, and no unit agree, to be a conflict.
+const CONFLICT_DELAY: Duration = Duration::from_secs(3);
+const CONFLICT_MEMORY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Disputes {
+    is_outvoted: bool,
+    /// Most units have a time that is too far from the node's for their frames to be taken.
+    is_in_minority: bool,
+    /// Frames have another time, which may be a replay's or the majority's.
+    has_dissent: bool,
+    /// The time has jumped back, and nothing has confirmed that yet.
+    is_step_unconfirmed: bool,
+    pub has_left_shared_time: bool,
+    receiver_set_at: Option<Monotonic>,
+    /// The first and the last recent frame that was too old to use.
+    stale_span: Option<(Monotonic, Monotonic)>,
+}
+
+impl Clock {
+    /// Returns whether the neighbours have another time. The node then signs nothing, since nobody
+    /// would accept it, and the slots would be lost or may have been signed before.
+    pub fn is_outvoted(&self) -> bool {
+        self.disputes.is_outvoted
+    }
+
+    /// Returns whether the time is outvoted, or may be by the end of the hop key check.
+    pub fn is_time_doubted(&self, is_hop_key_unchecked: bool) -> bool {
+        let is_supported = |base: TimeBase| is_same_time(base.offset_micros, self.wall_micros);
+        self.is_outvoted()
+            || is_hop_key_unchecked
+                && self
+                    .get_gnss_time_base()
+                    .is_some_and(|base| !is_supported(base))
+    }
+
+    /// Returns false after a jump back that a spoofer of the receiver alone could have caused.
+    pub fn is_time_confirmed(&self) -> bool {
+        self.base.is_some() && !self.disputes.is_step_unconfirmed
+    }
+
+    pub fn has_agreement(&self) -> bool {
+        self.neighbours.agreeing_count > 0
+    }
+
+    /// Returns whether the receiver or the neighbours contradict the node's time.
+    pub fn has_conflict(&self, now: Monotonic) -> bool {
+        self.receiver.has_conflict(now) || self.has_peer_conflict(now)
+    }
+
+    pub fn has_peer_conflict(&self, now: Monotonic) -> bool {
+        let disputes = &self.disputes;
+        let has_stale_frames = (disputes.stale_span).is_some_and(|(first, last)| {
+            last - first >= CONFLICT_DELAY && now - last < CONFLICT_MEMORY
+        });
+        disputes.is_outvoted
+            || disputes.is_in_minority
+            || self.has_gnss_time()
+                && self.neighbours.agreed_at.is_none()
+                && (has_stale_frames || disputes.has_left_shared_time)
+    }
+
+    /// Returns whether only answers can tell if the node's time is the neighbours'.
+    pub fn has_dissent(&self) -> bool {
+        self.disputes.has_dissent || self.disputes.is_outvoted || self.disputes.is_in_minority
+    }
+
+    /// Takes a frame that is too old to use. Anyone can send one, so it only informs the operator.
+    pub fn observe_stale_frame(&mut self, now: Monotonic) {
+        let span = (self.disputes.stale_span).filter(|(_, last)| now - *last < CONFLICT_MEMORY);
+        self.disputes.stale_span = Some((span.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Returns false if the stale frames of `unit` come from its clock, and not from a full channel.
+    /// While other units are on time, a long wait for the air explains none.
+    pub fn may_share_time(&self, now: Monotonic, unit: UnitId) -> bool {
+        let max_delay_micros = match self.neighbours.agreed_at {
+            Some(at) if now - at < VOTING_PERIOD => MAX_TRANSIT_MICROS,
+            _ => MAX_QUEUE_DELAY_MICROS,
+        };
+        let times = (self.neighbours.find_frame_micros(unit)).zip(self.get_gnss_time_base());
+        times.is_none_or(|(micros, base)| {
+            (-max_delay_micros..=JUMP_LIMIT_MICROS).contains(&(micros - base.offset_micros))
+        })
+    }
+
+    /// Returns the latest hop key that half of the answers with the node's time have reached, if
+    /// those are most of the answers, and two at least.
+    pub fn find_agreed_hop_key_epoch(&self) -> Option<u32> {
+        let (base, answers) = (self.base?, self.neighbours.iter_answers());
+        let agreeing = (answers.clone().map(|(_, answer)| answer))
+            .filter(|answer| is_same_time(answer.min_micros, base.offset_micros));
+        let mut epochs = Vec::from_iter(agreeing.map(|answer| answer.hop_key_epoch));
+        epochs.sort_unstable();
+        (epochs.len() >= 2 && 2 * epochs.len() > answers.count()).then(|| epochs[epochs.len() / 2])
+    }
+
+    /// Takes a time of the receiver of `unit`. An earlier one counts against the node only if `is_answer`.
+    pub(super) fn judge_agreement(
+        &mut self,
+        now: Monotonic,
+        unit: UnitId,
+        micros: i64,
+        is_answer: bool,
+    ) {
+        if let Some(base) = self.get_gnss_time_base() {
+            let lead_micros = micros - base.offset_micros;
+            if is_answer || lead_micros >= -JUMP_LIMIT_MICROS {
+                (self.neighbours).set_agreement(now, unit, lead_micros.abs() <= JUMP_LIMIT_MICROS);
+            }
+        }
+    }
+
+    /// Returns whether the node follows its receiver to `step_micros`.
+    pub(super) fn allows_step(&self, now: Monotonic, step_micros: i64) -> bool {
+        let Some(TimeBase { offset_micros }) = self.base else {
+            return true;
+        };
+        let [objection_count, support_count] =
+            (self.neighbours).count_step_votes(now, offset_micros, step_micros);
+        let count_wall_clock =
+            |micros, other| usize::from(supports(self.wall_micros, micros, other));
+        // A source that has become prompter than the neighbours' would otherwise lose every fix.
+        (0..=CONFLICT_MICROS).contains(&(step_micros - offset_micros))
+            || objection_count == 0
+            || 1 + support_count + count_wall_clock(step_micros, offset_micros)
+                > objection_count + count_wall_clock(offset_micros, step_micros)
+    }
+
+    /// Call it with each new best estimate. `abandoned` is the one that it has jumped from.
+    pub(super) fn judge_time(&mut self, now: Monotonic, abandoned: Option<TimeBase>) {
+        let Some(micros) = self.base.map(|base| base.offset_micros) else {
+            return;
+        };
+        let is_confirmed = is_same_time(micros, self.wall_micros)
+            || abandoned.is_some_and(|base| supports(self.wall_micros, micros, base.offset_micros))
+            || (self.neighbours.iter_answers())
+                .any(|(_, answer)| is_same_time(answer.min_micros, micros));
+        self.disputes.is_step_unconfirmed |=
+            abandoned.is_some_and(|base| base.offset_micros > micros);
+        self.disputes.is_step_unconfirmed &= !is_confirmed;
+        let Some(receiver_micros) = self.receiver.get_offset_micros() else {
+            let mut frames = self.neighbours.iter_frames(now, RECENT);
+            self.disputes.has_dissent = frames.any(|(_, other, _)| !is_same_time(other, micros));
+            return;
+        };
+        let agreeing_count = self.neighbours.agreeing_count;
+        // Returns the wall clock's vote for `other`, or `None` if no majority for `other` may stop the node.
+        let weigh_wall_clock = |other: i64| {
+            // A time that is behind may have been signed before, so the wall clock does not excuse it.
+            let is_excused =
+                supports(self.wall_micros, micros, other) && (agreeing_count > 0 || other < micros);
+            match supports(self.wall_micros, other, micros) {
+                true => Some(1),
+                false => (agreeing_count <= MAX_MINORITY_COUNT && !is_excused).then_some(0),
+            }
+        };
+        let is_majority = |is_earlier: &dyn Fn(&Answer) -> bool| {
+            let max_micros = receiver_micros + JUMP_LIMIT_MICROS;
+            let times = (self.neighbours).list_dissenting_micros(now, max_micros, is_earlier);
+            let wall_count = times
+                .get(times.len() / 2)
+                .and_then(|other| weigh_wall_clock(*other));
+            // One unit stops the node only from signing slots that it may have signed before.
+            (times.len() >= 2 || times.first() > Some(&micros))
+                && wall_count.is_some_and(|count| times.len() + count > 1 + agreeing_count)
+        };
+        let has_dissent = agreeing_count <= MAX_OUTVOTED_COUNT
+            && (self.neighbours.iter_frames(now, RECENT)).any(|(unit, other, source)| {
+                source == TimeSource::Gnss
+                    && other < micros - JUMP_LIMIT_MICROS
+                    && !self.neighbours.is_agreeing(unit)
+                    && weigh_wall_clock(other).is_some()
+            });
+        let is_vote_open = now - *self.disputes.receiver_set_at.get_or_insert(now) < VOTING_PERIOD;
+        let is_outvoted = is_majority(&|answer| {
+            answer.min_micros + answer.round_trip_micros + JUMP_LIMIT_MICROS < receiver_micros
+        });
+        self.disputes.is_in_minority =
+            is_majority(&|answer| answer.min_micros + JUMP_LIMIT_MICROS < micros);
+        self.disputes.is_outvoted = is_outvoted || has_dissent && is_vote_open;
+        self.disputes.has_dissent = has_dissent;
+    }
+}

@@ -1,0 +1,135 @@
+//! What the neighbours' frames alone do to a node's time, and when it reports a conflict.
+
+use std::ops::Range;
+
+use firemesh_clock::{Clock, ClockBoot, TimeSource};
+use firemesh_types::{Monotonic, UnitId, UnixMs};
+
+/// The true time at the monotonic time 0.
+const START_MS: UnixMs = 1_800_000_000_000;
+const HOUR_MS: i64 = 3_600_000;
+
+fn to_monotonic(elapsed_ms: i64) -> Monotonic {
+    Monotonic::from_micros(elapsed_ms as u64 * 1000)
+}
+
+fn start_clock(wall_clock_error_ms: i64) -> Clock {
+    Clock::new(ClockBoot {
+        own_unit: UnitId(0),
+        slot_ms: 500,
+        now: Monotonic::default(),
+        wall_clock_ms: START_MS + wall_clock_error_ms,
+        history_ms: 0,
+        time_record: None,
+    })
+}
+
+fn add_frame(clock: &mut Clock, elapsed_ms: i64, unit: u16, error_ms: i64, source: TimeSource) {
+    let (now, time_ms) = (to_monotonic(elapsed_ms), START_MS + elapsed_ms + error_ms);
+    clock.observe_frame(now, UnitId(unit), time_ms, source);
+    clock.update(now);
+}
+
+fn add_epochs(clock: &mut Clock, elapsed_range_ms: Range<i64>, error_ms: i64) {
+    for elapsed_ms in elapsed_range_ms.step_by(500) {
+        clock.observe_epoch(to_monotonic(elapsed_ms), START_MS + elapsed_ms + error_ms);
+        clock.update(to_monotonic(elapsed_ms));
+    }
+}
+
+/// Each of `frames` is a unit with a receiver, and its error. Another unit repeats the wall clock's time.
+fn compute_error_ms(wall_clock_error_ms: i64, frames: &[(u16, i64)]) -> i64 {
+    let (mut clock, now) = (start_clock(wall_clock_error_ms), to_monotonic(5000));
+    for (unit, error_ms) in frames {
+        add_frame(&mut clock, 5000, *unit, *error_ms, TimeSource::Gnss);
+        add_frame(
+            &mut clock,
+            5000,
+            99,
+            wall_clock_error_ms,
+            TimeSource::Neighbours,
+        );
+    }
+    clock.get_time(now).unwrap().unix_ms - START_MS - 5000
+}
+
+/// Returns a clock whose receiver has given the true time before 1000 ms.
+fn start_clock_with_receiver() -> Clock {
+    let mut clock = start_clock(0);
+    add_epochs(&mut clock, 0..1000, 0);
+    assert!(clock.has_gnss_time());
+    clock
+}
+
+#[test]
+fn one_neighbour_overrides_a_stepped_wall_clock() {
+    assert_eq!(compute_error_ms(HOUR_MS, &[]), HOUR_MS);
+    assert_eq!(compute_error_ms(HOUR_MS, &[(1, 0)]), 0);
+    assert_eq!(compute_error_ms(-HOUR_MS, &[(1, 0)]), 0);
+}
+
+#[test]
+fn replays_and_one_future_time_do_not_move_a_shared_time() {
+    let replays = [(1, -9000), (3, -9000), (4, -9000), (5, -9000)];
+    let frames = [&[(1, 0), (2, 0), (6, 60_000)], &replays[..]].concat();
+    assert_eq!(compute_error_ms(-HOUR_MS, &frames), 0);
+    assert_eq!(compute_error_ms(50, &[(1, 0), (6, 60_000)]), 0);
+}
+
+#[test]
+fn frames_from_one_backlog_confirm_no_first_epoch() {
+    let frames = [(9000, 0), (9001, 2000), (10_000, 10_000)];
+    for (frame_count, is_live) in [(1, false), (2, false), (3, true)] {
+        let mut clock = start_clock(0);
+        for (elapsed_ms, sent_ms) in &frames[..frame_count] {
+            add_frame(
+                &mut clock,
+                *elapsed_ms,
+                1,
+                sent_ms - elapsed_ms,
+                TimeSource::Gnss,
+            );
+        }
+        let (elapsed_ms, sent_ms) = frames[frame_count - 1];
+        clock.observe_epoch(to_monotonic(elapsed_ms), START_MS + sent_ms);
+        assert_eq!(clock.has_gnss_time(), is_live, "{frame_count} frames");
+    }
+}
+
+#[test]
+fn stale_frames_are_a_conflict_only_while_no_peer_agrees() {
+    let mut clock = start_clock_with_receiver();
+    for elapsed_ms in [1000, 2500, 4000] {
+        assert!(!clock.has_peer_conflict(to_monotonic(elapsed_ms)));
+        clock.observe_stale_frame(to_monotonic(elapsed_ms));
+    }
+    assert!(clock.has_peer_conflict(to_monotonic(4000)));
+    assert!(!clock.has_peer_conflict(to_monotonic(14_000)));
+    add_frame(&mut clock, 4500, 1, 0, TimeSource::Gnss);
+    clock.observe_stale_frame(to_monotonic(4500));
+    assert!(!clock.has_peer_conflict(to_monotonic(4500)));
+}
+
+#[test]
+fn late_frames_do_not_contradict_a_confirmed_time() {
+    let mut clock = start_clock_with_receiver();
+    add_frame(&mut clock, 1000, 1, 0, TimeSource::Gnss);
+    for elapsed_ms in (1000..21_000).step_by(500) {
+        clock.observe_stale_frame(to_monotonic(elapsed_ms));
+        assert!(!clock.has_peer_conflict(to_monotonic(elapsed_ms)));
+    }
+}
+
+#[test]
+fn a_jump_away_from_a_shared_time_is_a_conflict_until_a_peer_agrees() {
+    for is_shared in [false, true] {
+        let mut clock = start_clock_with_receiver();
+        if is_shared {
+            add_frame(&mut clock, 1000, 1, 0, TimeSource::Gnss);
+        }
+        add_epochs(&mut clock, 20_000..30_000, HOUR_MS);
+        assert_eq!(clock.has_peer_conflict(to_monotonic(HOUR_MS)), is_shared);
+        add_frame(&mut clock, HOUR_MS, 1, HOUR_MS, TimeSource::Gnss);
+        assert!(!clock.has_peer_conflict(to_monotonic(HOUR_MS)));
+    }
+}

@@ -1,0 +1,63 @@
+//! The reliable broadcast of items that are not live: records, proofs and silent heads.
+
+use std::sync::Arc;
+
+use crate::context::Context;
+use crate::parameters::*;
+use crate::state::outbox::{GenerationId, Outgoing};
+use crate::wire::item::{Item, compute_item_id};
+
+/// A queued item is dropped after this long, and this much more for each further fragment of its record.
+const RECORD_EXPIRY_MS: Ms = 1500;
+const FRAGMENT_EXPIRY_MS: Ms = 250;
+/// Items go before bundles up to this many bytes at once.
+const PUSH_CREDIT_BYTES: f64 = 12_000.0;
+/// The airtime of a pushed byte, with repeats and frame overhead.
+const PUSH_CREDIT_FACTOR: f64 = 2.2;
+
+impl Context {
+    /// Queues an item that is not live. The lowest `rank` is sent first, and notices have those below 100.
+    /// Returns its length, or 0 if it is queued or was just sent.
+    pub fn queue_record_item(
+        &mut self,
+        bytes: Arc<[u8]>,
+        rank: u32,
+        is_before_bundles: bool,
+    ) -> usize {
+        let (id, length, outbox) = (compute_item_id(&bytes), bytes.len(), &mut self.outbox);
+        if outbox.is_queued(id) || outbox.was_sent_since(id, self.now_ms - RESEND_GUARD_MS) {
+            return 0;
+        }
+        // The fragments of one record are useless apart.
+        let sibling_count = match Item::decode(&bytes) {
+            Some(Item::Fragment(fragment)) => fragment.count - 1,
+            _ => 0,
+        };
+        let item = Outgoing {
+            id,
+            bytes,
+            generation: GenerationId {
+                slot: self.time.slot,
+                is_live: false,
+            },
+            rank,
+            expiry_ms: self.now_ms + RECORD_EXPIRY_MS + FRAGMENT_EXPIRY_MS * sibling_count as Ms,
+            sends: Default::default(),
+        };
+        outbox.has_proof |= item.is_proof();
+        outbox.push_item(item);
+        let cost = PUSH_CREDIT_FACTOR * length as f64;
+        (outbox.credit_budget).set_rate(self.load.get_member_rate(RECORD_SHARE), PUSH_CREDIT_BYTES);
+        if is_before_bundles && outbox.credit_budget.try_spend(self.time.now, cost) {
+            outbox.push_credit += cost;
+        }
+        length
+    }
+
+    /// Returns the bytes that are queued and not live, up to `max_rank`.
+    pub fn count_queued_record_bytes(&self, max_rank: u32) -> usize {
+        let queued = self.outbox.queue.iter();
+        let ahead = queued.filter(|item| !item.generation.is_live && item.rank <= max_rank);
+        ahead.map(|item| item.bytes.len()).sum()
+    }
+}

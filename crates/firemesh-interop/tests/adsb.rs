@@ -1,0 +1,180 @@
+use std::time::Duration;
+
+use firemesh_interop::adsb::*;
+use firemesh_interop::mavlink::{
+    MavMessage, decode_adsb_vehicle, make_adsb_profile, make_adsb_vehicle,
+};
+use firemesh_types::{Fix, Monotonic, PerimeterVertex, ReportedTrack, UnitId};
+use mavlink::dialects::common::{ADSB_VEHICLE_DATA, AdsbFlags};
+
+const IDENTITY: &str =
+    "MSG,1,1,1,A1B2C3,1,2027/01/10,10:00:00.000,2027/01/10,10:00:00.000,N<12>3  ,,,,,,,,,,,0\r\n";
+const POSITION: &str = "MSG,3,1,1,A1B2C3,1,,,,,,5000,,,44.07,-121.3,,,0,,0,0\r\n";
+const VELOCITY: &str = "MSG,4,1,1,A1B2C3,1,,,,,,,100,90,,,-1200H,,,,,0\r\n";
+
+fn get_time(seconds: u64) -> Monotonic {
+    Monotonic::default() + Duration::from_secs(seconds)
+}
+
+fn add_line(table: &mut AdsbTable, seconds: u64, line: &str) {
+    table.add_report(
+        get_time(seconds),
+        parse_basestation_line(line.as_bytes()).unwrap(),
+    );
+}
+
+#[test]
+fn backlog_keeps_its_age_and_a_step_of_the_receivers_clock_hides_no_aircraft() {
+    let mut reader = BaseStationReader::default();
+    for (arrival_s, time, expected_age_s) in [
+        (0, "10:00:00.000", 0),
+        (20, "10:00:01.000", 19),
+        (20, "10:00:15.000", 5),
+        (20, "10:00:20.000", 0),
+        // Summer time ends, and the clock then goes back by a minute under an empty sky.
+        (21, "09:00:21.000", 0),
+        (621, "09:09:21.000", 60),
+        (623, "09:09:23.000", 0),
+        (640, "", 0),
+    ] {
+        let line = POSITION.replacen(",,,,,,", &format!(",,,2027/01/10,{time},,"), 1);
+        let report = reader.parse_line(get_time(arrival_s), line.as_bytes());
+        assert_eq!(report.unwrap().age.as_secs(), expected_age_s, "{time}");
+    }
+}
+
+#[test]
+fn messages_join_into_a_track_whose_parts_expire_separately() {
+    let mut table = AdsbTable::default();
+    add_line(&mut table, 0, IDENTITY);
+    add_line(&mut table, 0, VELOCITY);
+    assert_eq!(table.list_tracks(get_time(0)), []);
+    add_line(&mut table, 5, POSITION);
+    let track = table.list_tracks(get_time(7)).remove(0);
+    let position = track.fix.to_gnss_fix();
+    assert_eq!((track.format_name().as_str(), track.age_ms), ("N123", 2000));
+    assert_eq!(
+        (position.latitude_deg, position.longitude_deg),
+        (44.07, -121.3)
+    );
+    assert_eq!(
+        (position.altitude_hae_m, track.height_error_m),
+        (Some(1524.0), 400.0)
+    );
+    assert_eq!(
+        (position.ground_velocity_mps, position.climb_mps),
+        (Some([0.0, 51.5]), Some(-6.0))
+    );
+    assert_eq!(table.list_tracks(get_time(12))[0].fix.ground_velocity, None);
+    assert_eq!(table.list_tracks(get_time(16)), []);
+
+    add_line(&mut table, 20, &POSITION.replace("5000", "5000H"));
+    assert_eq!(table.list_tracks(get_time(20))[0].height_error_m, 0.0);
+    add_line(&mut table, 21, &POSITION.replace(",0\r", ",-1\r"));
+    assert_eq!(table.list_tracks(get_time(21)), []);
+}
+
+#[test]
+fn damaged_line_gives_no_position() {
+    for line in [
+        &POSITION[..40],
+        &POSITION.replace("A1B2C3", "+1B2C3"),
+        &POSITION.replace("44.07", "NaN"),
+        &POSITION.replace("44.07", "94.07"),
+    ] {
+        let mut table = AdsbTable::default();
+        if let Some(report) = parse_basestation_line(line.as_bytes()) {
+            table.add_report(get_time(0), report);
+        }
+        assert_eq!(table.list_tracks(get_time(0)), [], "{line}");
+    }
+}
+
+#[test]
+fn full_table_drops_the_highest_aircraft_and_an_ignored_one_is_never_listed() {
+    let mut table = AdsbTable::default();
+    table.ignored_addresses.push(AdsbAddress(7));
+    for index in 0..1000 {
+        if index == 500 {
+            add_line(&mut table, 0, POSITION);
+        }
+        let line = POSITION.replace("A1B2C3", &format!("{index:06X}"));
+        add_line(
+            &mut table,
+            0,
+            &line.replace("5000", if index == 7 { "0" } else { "35000" }),
+        );
+    }
+    let addresses = Vec::from_iter(
+        table
+            .list_tracks(get_time(0))
+            .iter()
+            .map(|track| track.address.0),
+    );
+    assert_eq!(addresses.len(), MAX_TRACK_COUNT);
+    assert!(addresses.contains(&0xA1B2C3) && !addresses.contains(&7));
+}
+
+#[test]
+fn autopilots_report_keeps_its_age_and_the_nodes_own_is_not_read_back() {
+    let vehicle = ADSB_VEHICLE_DATA {
+        ICAO_address: 0xA1B2C3,
+        lat: 440_700_000,
+        lon: -1_213_000_000,
+        altitude: 1_500_000,
+        tslc: 3,
+        flags: AdsbFlags::ADSB_FLAGS_VALID_COORDS,
+        ..Default::default()
+    };
+    let mut table = AdsbTable::default();
+    table.add_report(
+        get_time(0),
+        decode_adsb_vehicle(&MavMessage::ADSB_VEHICLE(vehicle)).unwrap(),
+    );
+    let track = table.list_tracks(get_time(1)).remove(0);
+    assert_eq!((track.age_ms, track.is_known_to_autopilot), (4000, true));
+    assert_eq!(
+        (track.fix.altitude_hae_m, track.fix.ground_velocity),
+        (None, None)
+    );
+    let echo = make_adsb_vehicle(&make_adsb_profile(&track), &track.fix, &track.fix, 0.0, 0);
+    assert_eq!(decode_adsb_vehicle(&echo), None);
+}
+
+#[test]
+fn report_hides_only_a_track_that_it_agrees_with() {
+    let mut reports = TrafficReports::default();
+    // Unit 1 is honest. Each other report is younger.
+    for (unit, time_ms, latitude, height_m) in
+        [(1, 0, 0, 900), (2, 500, 5000, 900), (3, 600, 0, 2000)]
+    {
+        let track = ReportedTrack {
+            address: 7,
+            callsign: String::new(),
+            fix: Fix {
+                altitude_hae_m: Some(height_m),
+                ..PerimeterVertex {
+                    latitude,
+                    longitude: 0,
+                }
+                .into()
+            },
+            height_error_m: 0,
+            age_ms: 0,
+        };
+        reports.set_report(UnitId(unit), time_ms, vec![track]);
+    }
+    let list_reporters = |tracks| {
+        let merged = merge_tracks(tracks, AdsbTrack::covers);
+        Vec::from_iter(merged.iter().map(|track| track.reporter.map(|unit| unit.0)))
+    };
+    let mut tracks = reports.list_tracks(1000);
+    assert_eq!(list_reporters(tracks.clone()), [Some(3), Some(2), Some(1)]);
+    tracks.push(AdsbTrack {
+        reporter: None,
+        age_ms: 1500,
+        ..tracks[0].clone()
+    });
+    assert_eq!(list_reporters(tracks), [None, Some(3), Some(2)]);
+    assert_eq!(list_reporters(reports.list_tracks(10_550)), [Some(3)]);
+}

@@ -1,0 +1,193 @@
+//! Landings and crashes, as ArduCopter and PX4 report them.
+
+use std::time::Duration;
+
+use firemesh_interop::mavlink::{FlightMonitor, FlightPhase, MavMessage, decode_estimate};
+use firemesh_types::Monotonic;
+use mavlink::MavHeader;
+use mavlink::dialects::common::MavLandedState::*;
+use mavlink::dialects::common::*;
+
+#[derive(Clone, Copy)]
+struct Vehicle {
+    is_armed: bool,
+    status: MavState,
+    landed_state: MavLandedState,
+    north_m: i32,
+    descent_mps: i16,
+}
+
+const PARKED: Vehicle = Vehicle {
+    is_armed: false,
+    status: MavState::MAV_STATE_STANDBY,
+    landed_state: MAV_LANDED_STATE_ON_GROUND,
+    north_m: 0,
+    descent_mps: 0,
+};
+const FLYING: Vehicle = Vehicle {
+    is_armed: true,
+    status: MavState::MAV_STATE_ACTIVE,
+    landed_state: MAV_LANDED_STATE_IN_AIR,
+    ..PARKED
+};
+
+#[derive(Default)]
+struct Link {
+    monitor: FlightMonitor,
+    now: Monotonic,
+}
+
+impl Link {
+    fn send_message(&mut self, message: &MavMessage) {
+        let header = MavHeader {
+            system_id: 1,
+            component_id: 1,
+            sequence: 0,
+        };
+        (self.monitor).observe_message(self.now, message, decode_estimate(header, 1, message));
+    }
+
+    /// Returns the phase at the end.
+    fn report_vehicle(&mut self, vehicle: Vehicle, duration_s: u32) -> Option<FlightPhase> {
+        for _ in 0..duration_s {
+            self.now = self.now + Duration::from_secs(1);
+            let mut base_mode = MavModeFlag::empty();
+            base_mode.set(MavModeFlag::MAV_MODE_FLAG_SAFETY_ARMED, vehicle.is_armed);
+            self.send_message(&MavMessage::HEARTBEAT(HEARTBEAT_DATA {
+                base_mode,
+                system_status: vehicle.status,
+                ..Default::default()
+            }));
+            self.send_message(&MavMessage::EXTENDED_SYS_STATE(EXTENDED_SYS_STATE_DATA {
+                landed_state: vehicle.landed_state,
+                ..Default::default()
+            }));
+            self.send_message(&MavMessage::GLOBAL_POSITION_INT(GLOBAL_POSITION_INT_DATA {
+                lat: 440_000_000 + vehicle.north_m * 90,
+                lon: -1_213_000_000,
+                vz: vehicle.descent_mps * 100,
+                ..Default::default()
+            }));
+        }
+        self.monitor.get_phase(self.now)
+    }
+}
+
+fn start_flight() -> Link {
+    let mut link = Link::default();
+    assert_eq!(link.report_vehicle(FLYING, 10), Some(FlightPhase::Armed));
+    link
+}
+
+fn assert_down(phase: Option<FlightPhase>, expected_text: &str) {
+    assert!(
+        matches!(&phase, Some(FlightPhase::Down(cause)) if cause.contains(expected_text)),
+        "{phase:?}"
+    );
+}
+
+#[test]
+fn gentle_landing_counts_also_after_a_dive_and_under_a_failsafe() {
+    let mut link = start_flight();
+    link.report_vehicle(
+        Vehicle {
+            descent_mps: 8,
+            ..FLYING
+        },
+        3,
+    );
+    link.report_vehicle(
+        Vehicle {
+            descent_mps: 1,
+            ..FLYING
+        },
+        8,
+    );
+    let landed = Vehicle {
+        status: MavState::MAV_STATE_CRITICAL,
+        ..PARKED
+    };
+    assert_eq!(link.report_vehicle(landed, 1), None);
+    assert_eq!(link.report_vehicle(landed, 2), Some(FlightPhase::Landed));
+    assert_eq!(
+        link.monitor.get_phase(link.now + Duration::from_secs(4)),
+        None
+    );
+    assert_eq!(link.report_vehicle(FLYING, 1), Some(FlightPhase::Armed));
+}
+
+#[test]
+fn crash_is_no_landing_although_the_autopilot_reports_the_ground() {
+    let mut link = start_flight();
+    link.send_message(&MavMessage::STATUSTEXT(STATUSTEXT_DATA {
+        severity: MavSeverity::MAV_SEVERITY_EMERGENCY,
+        text: "Crash: Disarming".into(),
+        ..Default::default()
+    }));
+    assert_down(link.report_vehicle(PARKED, 60), "Crash");
+
+    let mut link = start_flight();
+    link.report_vehicle(
+        Vehicle {
+            descent_mps: 12,
+            ..FLYING
+        },
+        1,
+    );
+    link.report_vehicle(FLYING, 2);
+    assert_down(link.report_vehicle(PARKED, 3), "descended");
+
+    let mut link = start_flight();
+    assert_eq!(
+        link.report_vehicle(
+            Vehicle {
+                descent_mps: 15,
+                ..PARKED
+            },
+            9
+        ),
+        None
+    );
+    assert_down(link.report_vehicle(PARKED, 3), "descended");
+
+    let terminated = Vehicle {
+        status: MavState::MAV_STATE_FLIGHT_TERMINATION,
+        ..PARKED
+    };
+    assert_down(start_flight().report_vehicle(terminated, 3), "termination");
+    assert_down(
+        start_flight().report_vehicle(
+            Vehicle {
+                north_m: 900,
+                ..PARKED
+            },
+            3,
+        ),
+        "from its takeoff",
+    );
+}
+
+#[test]
+fn vehicle_is_parked_only_if_its_autopilot_says_so() {
+    assert_eq!(Link::default().report_vehicle(PARKED, 10), None);
+    assert_eq!(
+        Link::default().report_vehicle(PARKED, 16),
+        Some(FlightPhase::Parked)
+    );
+    let unknown = Vehicle {
+        landed_state: MAV_LANDED_STATE_UNDEFINED,
+        ..PARKED
+    };
+    assert_eq!(start_flight().report_vehicle(unknown, 60), None);
+}
+
+#[test]
+fn landed_state_is_requested_only_while_it_is_missing() {
+    let mut link = start_flight();
+    assert!(link.monitor.poll_request(link.now, 1).is_none());
+    link.now = link.now + Duration::from_secs(4);
+    link.send_message(&MavMessage::HEARTBEAT(HEARTBEAT_DATA::default()));
+    let request = link.monitor.poll_request(link.now, 1);
+    assert!(matches!(request, Some(MavMessage::COMMAND_LONG(command)) if command.param1 == 245.0));
+    assert!(link.monitor.poll_request(link.now, 1).is_none());
+}

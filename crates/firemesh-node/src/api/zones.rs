@@ -1,0 +1,230 @@
+//! The requests under `/v1/zones`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use firemesh_interop::time::try_format_time;
+use firemesh_interop::zone::ZoneGeometry;
+use firemesh_types::{Fix, MessageBody, MessageRefusal, UnitId, UnixMs, Zone, ZoneKind};
+use serde::{Deserialize, Serialize};
+
+use super::context::Context;
+use super::error::ApiError;
+use super::geojson;
+use super::message_requests::{
+    EmptyRequest, JsonBody, Reply, SharedContext, parse_id, refuse_request, send_messages,
+};
+use super::messages::Signature;
+use super::snapshot::Snapshot;
+use crate::clock::read_monotonic_clock;
+use crate::position::find_unsigned_fix;
+use crate::shared::NodeState;
+use crate::zones::{is_same_zone, list_own_zones, make_withdrawal, read_signing_time_ms};
+
+pub const MAX_ZONE_LIFETIME_S: u32 = 14 * 24 * 3600;
+/// Holds a key's whole quota, once it is simplified.
+const MAX_BODY_BYTES: usize = 1 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ZonesRequest {
+    pub zones: Vec<ZoneRequest>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ZoneRequest {
+    pub kind: ZoneKind,
+    #[serde(default)]
+    pub name: String,
+    pub geometry: ZoneGeometry,
+    pub radius_m: Option<f64>,
+    pub lifetime_s: Option<u32>,
+    pub replaces: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(tag = "type", rename = "FeatureCollection")]
+pub struct ZoneFeatures {
+    /// The unit from whose last position the distances are measured.
+    pub unit_id: UnitId,
+    /// The nearest first.
+    pub features: Vec<ZoneFeature>,
+    /// Apart from `features`, so that no GIS draws them.
+    pub withdrawn: Vec<ZoneFeature>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(tag = "type", rename = "Feature")]
+pub struct ZoneFeature {
+    pub id: String,
+    pub geometry: ZoneGeometry,
+    pub properties: ZoneProperties,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ZoneProperties {
+    pub kind: ZoneKind,
+    pub name: String,
+    pub label: String,
+    pub radius_m: Option<f64>,
+    pub expiry_time: Option<String>,
+    pub signed_by: Signature,
+    pub withdrawn_by: Option<Signature>,
+    pub is_inside: Option<bool>,
+    /// To the nearest edge.
+    pub distance_m: Option<f64>,
+    pub bearing_deg: Option<f64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ZoneQuery {
+    unit_id: Option<UnitId>,
+}
+
+impl ZoneRequest {
+    pub fn to_zone(&self, now_ms: UnixMs) -> anyhow::Result<Zone> {
+        let lifetime_s = self
+            .lifetime_s
+            .unwrap_or(self.kind.get_default_lifetime_s());
+        anyhow::ensure!(
+            (1..=MAX_ZONE_LIFETIME_S).contains(&lifetime_s),
+            "lifetime_s is {lifetime_s}; expected 1 to {MAX_ZONE_LIFETIME_S}, which is 14 days"
+        );
+        Ok(Zone {
+            kind: self.kind,
+            name: self.name.trim().to_owned(),
+            shape: self.geometry.to_shape(self.kind, self.radius_m)?,
+            expiry_ms: now_ms + i64::from(lifetime_s) * 1000,
+            drawing_tag: None,
+        })
+    }
+}
+
+pub(super) fn build_router() -> Router<Arc<Context>> {
+    Router::new()
+        .route("/v1/zones", get(list_zones).post(add_zones))
+        .route("/v1/zones/{id}/withdrawal", post(withdraw_zone))
+}
+
+async fn list_zones(
+    State(context): SharedContext,
+    query: Result<Query<ZoneQuery>, QueryRejection>,
+) -> Result<impl IntoResponse, ApiError> {
+    let query = query.map_err(|error| ApiError(StatusCode::BAD_REQUEST, error.body_text()))?;
+    let snapshot = Snapshot::capture(&context.node);
+    let (unit_id, board) = (
+        query.unit_id.unwrap_or(snapshot.own_unit),
+        &snapshot.messages,
+    );
+    if query.unit_id.is_some() && snapshot.find_unit(unit_id).is_none() {
+        let message = MessageRefusal::UnknownUnit(unit_id).to_string();
+        return Err(ApiError(StatusCode::NOT_FOUND, message));
+    }
+    let fix = (context.node).read_state(|state| find_last_fix(state, unit_id));
+    let offsets = BTreeMap::from_iter(
+        (board.iter_zone_indexes()).filter_map(|zone| Some((zone.id, zone.measure_offset(&fix?)?))),
+    );
+    let features = board.iter_zones().map(|(shown, zone)| {
+        let (id, (geometry, radius_m)) = (shown.message.id, ZoneGeometry::from_shape(&zone.shape));
+        let offset = offsets.get(&id);
+        let properties = ZoneProperties {
+            kind: zone.kind,
+            name: zone.name.clone(),
+            label: zone.to_string(),
+            radius_m,
+            expiry_time: try_format_time(zone.expiry_ms),
+            signed_by: Signature::build(&snapshot, shown),
+            withdrawn_by: (board.get_cancellation(id))
+                .map(|withdrawal| Signature::build(&snapshot, withdrawal)),
+            is_inside: offset.map(|offset| offset.is_inside),
+            distance_m: offset.map(|offset| offset.edge.distance_m.round()),
+            bearing_deg: offset.map(|offset| offset.edge.bearing_deg.round() % 360.0),
+        };
+        ZoneFeature {
+            id: id.to_string(),
+            geometry,
+            properties,
+        }
+    });
+    let (mut features, withdrawn): (Vec<_>, _) =
+        features.partition(|feature| feature.properties.withdrawn_by.is_none());
+    features.sort_by_key(|ZoneFeature { properties, .. }| {
+        let distance_m = (properties.distance_m).filter(|_| properties.is_inside == Some(false));
+        distance_m.map(|distance_m| distance_m as u64)
+    });
+    let body = Json(ZoneFeatures {
+        unit_id,
+        features,
+        withdrawn,
+    });
+    Ok(([(header::CONTENT_TYPE, geojson::CONTENT_TYPE)], body))
+}
+
+/// A crew whose node cannot sign still needs its way to a safety zone.
+fn find_last_fix(state: &NodeState, unit: UnitId) -> Option<Fix> {
+    let signed =
+        (state.units.get(unit.to_index())?.as_ref()?.entry).and_then(|entry| entry.report.fix);
+    let unsigned = find_unsigned_fix(state, read_monotonic_clock())
+        .filter(|own| unit == state.own_unit && (own.supersedes_entry || signed.is_none()));
+    unsigned.map(|own| own.aged_fix.fix).or(signed)
+}
+
+/// A repeated request or import renews its zones, and does not double them.
+async fn add_zones(
+    State(context): SharedContext,
+    JsonBody(request): JsonBody<ZonesRequest, MAX_BODY_BYTES>,
+) -> Reply {
+    if request.zones.is_empty() {
+        return Err(MessageRefusal::Empty("zones").into());
+    }
+    let (now_ms, board) = (
+        read_signing_time_ms(&context.node)?,
+        context.node.get_message_board(),
+    );
+    let mut replaced_ids = BTreeSet::new();
+    for id in request
+        .zones
+        .iter()
+        .filter_map(|zone| zone.replaces.as_deref())
+    {
+        let id = parse_id(id)?;
+        board
+            .get_zone(id)
+            .ok_or(MessageRefusal::UnknownMessage(id))?;
+        replaced_ids.insert(id);
+    }
+    let convert_requests = move || {
+        let zones = (request.zones.iter().enumerate()).map(|(index, zone)| {
+            (zone.to_zone(now_ms))
+                .map_err(|error| refuse_request(format!("zones[{index}]: {error}")))
+        });
+        zones.collect::<Result<Vec<_>, _>>()
+    };
+    // A simplification would stall every other client.
+    let zones = (tokio::task::spawn_blocking(convert_requests).await)
+        .map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))??;
+    let is_renewed = |held: &Zone| zones.iter().any(|zone| is_same_zone(zone, held));
+    replaced_ids.extend((list_own_zones(&context.node, is_renewed).iter()).map(|(id, ..)| id));
+    replaced_ids.retain(|id| board.get_cancellation(*id).is_none());
+    let bodies = (zones.into_iter().map(|zone| MessageBody::Zone(zone.into())))
+        .chain(replaced_ids.into_iter().map(make_withdrawal));
+    send_messages(&context, bodies.collect()).await
+}
+
+async fn withdraw_zone(
+    State(context): SharedContext,
+    id: Result<Path<String>, PathRejection>,
+    _: JsonBody<EmptyRequest>,
+) -> Reply {
+    let id = parse_id(&id?)?;
+    (context.node.get_message_board().get_zone(id)).ok_or(MessageRefusal::UnknownMessage(id))?;
+    send_messages(&context, vec![make_withdrawal(id)]).await
+}

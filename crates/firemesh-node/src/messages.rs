@@ -1,0 +1,240 @@
+//! The messages that the protocol shows, indexed by what they say.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use firemesh_alerts::IndexedZone;
+use firemesh_types::{
+    DutyState, MessageBody, MessageId, ReceiptState, ShownMessage, Trust, UnitId, Zone,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Topic {
+    Emergencies,
+    Orders,
+    Texts,
+    Zones,
+    Traffic,
+    Cancellations(MessageId),
+    Receipts(MessageId),
+    Tallies(MessageId),
+    Duty(UnitId),
+    Division(UnitId),
+    Name(UnitId),
+}
+
+/// A clone shares the contents, so a reader can take one and release the node's lock.
+#[derive(Clone, Debug, Default)]
+pub struct MessageBoard {
+    contents: Arc<Contents>,
+    revision: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Contents {
+    messages: BTreeMap<MessageId, Arc<ShownMessage>>,
+    /// With the unit that signed each.
+    topics: BTreeSet<(Topic, UnitId, MessageId)>,
+    zone_indexes: BTreeMap<MessageId, Arc<IndexedZone>>,
+}
+
+impl Topic {
+    fn from_body(body: &MessageBody) -> Self {
+        match *body {
+            MessageBody::Emergency { .. } => Self::Emergencies,
+            MessageBody::Order { .. } => Self::Orders,
+            MessageBody::Text { .. } => Self::Texts,
+            MessageBody::Zone(_) => Self::Zones,
+            MessageBody::Traffic(_) => Self::Traffic,
+            MessageBody::Cancellation { target, .. } => Self::Cancellations(target),
+            MessageBody::Receipt { message, .. } => Self::Receipts(message),
+            MessageBody::Tally { order, .. } => Self::Tallies(order),
+            MessageBody::Duty { unit, .. } => Self::Duty(unit),
+            MessageBody::Division { unit, .. } => Self::Division(unit),
+            MessageBody::Name { unit, .. } => Self::Name(unit),
+        }
+    }
+}
+
+impl MessageBoard {
+    pub fn insert_message(&mut self, shown: &ShownMessage) {
+        let contents = self.edit_contents();
+        contents.topics.insert(get_index(shown));
+        if let Some(zone) = shown.message.body.get_zone() {
+            let index = IndexedZone::new(shown.message.id, zone);
+            contents.zone_indexes.insert(index.id, Arc::new(index));
+        }
+        (contents.messages).insert(shown.message.id, Arc::new(shown.clone()));
+    }
+
+    pub fn remove_message(&mut self, id: MessageId) {
+        let contents = self.edit_contents();
+        if let Some(shown) = contents.messages.remove(&id) {
+            contents.topics.remove(&get_index(&shown));
+            contents.zone_indexes.remove(&id);
+        }
+    }
+
+    /// Changes with each change of the board.
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn get_message(&self, id: MessageId) -> Option<&ShownMessage> {
+        self.contents.messages.get(&id).map(Arc::as_ref)
+    }
+
+    /// Includes the cancelled ones.
+    pub fn iter_emergencies(&self) -> impl Iterator<Item = &ShownMessage> {
+        self.iter_topic(Topic::Emergencies, None)
+    }
+
+    pub fn iter_open_emergencies(&self) -> impl Iterator<Item = &ShownMessage> {
+        self.iter_open_emergencies_of(None)
+    }
+
+    pub fn has_emergency(&self, unit: UnitId) -> bool {
+        self.iter_open_emergencies_of(Some(unit)).next().is_some()
+    }
+
+    pub fn get_cancellation(&self, target: MessageId) -> Option<&ShownMessage> {
+        (self.iter_topic(Topic::Cancellations(target), None)).next()
+    }
+
+    /// Returns the messages that would end every open emergency of `unit`.
+    pub fn list_cancellations(&self, unit: UnitId) -> Vec<MessageBody> {
+        let emergencies = self.iter_open_emergencies_of(Some(unit));
+        Vec::from_iter(emergencies.map(|shown| MessageBody::Cancellation {
+            target: shown.message.id,
+            on_behalf_of: None,
+        }))
+    }
+
+    pub fn iter_orders(&self) -> impl Iterator<Item = &ShownMessage> {
+        self.iter_topic(Topic::Orders, None)
+    }
+
+    pub fn iter_texts(&self) -> impl Iterator<Item = &ShownMessage> {
+        self.iter_topic(Topic::Texts, None)
+    }
+
+    /// Includes the withdrawn ones, until they expire.
+    pub fn iter_zones(&self) -> impl Iterator<Item = (&ShownMessage, &Zone)> {
+        (self.iter_topic(Topic::Zones, None))
+            .filter_map(|shown| Some((shown, shown.message.body.get_zone()?)))
+    }
+
+    pub fn get_zone(&self, id: MessageId) -> Option<&Zone> {
+        self.get_message(id)?.message.body.get_zone()
+    }
+
+    /// Returns the zones that are not withdrawn.
+    pub fn iter_zone_indexes(&self) -> impl Iterator<Item = &Arc<IndexedZone>> {
+        (self.contents.zone_indexes.values())
+            .filter(|zone| self.get_cancellation(zone.id).is_none())
+    }
+
+    /// Returns each unit's receipt of `id` with the highest state, by unit.
+    pub fn iter_receipts(
+        &self,
+        id: MessageId,
+    ) -> impl Iterator<Item = (&ShownMessage, ReceiptState)> {
+        let mut receipts = Vec::from_iter(self.iter_receipts_of(id, None));
+        receipts.sort_by_key(|(shown, state)| (shown.message.key.unit, std::cmp::Reverse(*state)));
+        receipts.dedup_by_key(|(shown, _)| shown.message.key.unit);
+        receipts.into_iter()
+    }
+
+    /// Returns how far `unit` has answered `id`, by its own receipt or by the tally of the issuer.
+    pub fn get_receipt_state(&self, id: MessageId, unit: UnitId) -> Option<ReceiptState> {
+        let issuer = self.get_message(id)?.message.key.unit;
+        let tallies = self.iter_topic(Topic::Tallies(id), Some(issuer));
+        (tallies.filter_map(|tally| tally.message.body.get_tallied_state(unit)))
+            .chain((self.iter_receipts_of(id, Some(unit))).map(|(_, state)| state))
+            .max()
+    }
+
+    /// Returns `None` if nobody has set the state of `unit`, which is then on duty.
+    pub fn get_duty(&self, unit: UnitId) -> Option<(&ShownMessage, DutyState)> {
+        let shown = self.find_latest(Topic::Duty(unit))?;
+        match shown.message.body {
+            MessageBody::Duty { state, .. } => Some((shown, state)),
+            _ => None,
+        }
+    }
+
+    pub fn get_duty_state(&self, unit: UnitId) -> DutyState {
+        (self.get_duty(unit)).map_or(DutyState::OnDuty, |(_, state)| state)
+    }
+
+    /// Returns the name that command has given `unit`.
+    pub fn get_name(&self, unit: UnitId) -> Option<&str> {
+        match &self.find_latest(Topic::Name(unit))?.message.body {
+            MessageBody::Name { name, .. } if !name.is_empty() => Some(name),
+            _ => None,
+        }
+    }
+
+    /// Returns the division that command has assigned, which is empty for none.
+    pub(crate) fn get_assigned_division(&self, unit: UnitId) -> Option<&str> {
+        match &self.find_latest(Topic::Division(unit))?.message.body {
+            MessageBody::Division { division, .. } => Some(division),
+            _ => None,
+        }
+    }
+
+    /// At equal serials a trusted key wins, so that a rotation ends a thief's last word, and then
+    /// the state that keeps the alarms.
+    fn find_latest(&self, topic: Topic) -> Option<&ShownMessage> {
+        self.iter_topic(topic, None).max_by_key(|shown| {
+            let message = &shown.message;
+            let is_stood_down =
+                matches!(message.body, MessageBody::Duty { state, .. } if state.is_stood_down());
+            let is_trusted = shown.trust == Trust::Trusted;
+            (message.serial, is_trusted, !is_stood_down, message.id)
+        })
+    }
+
+    fn iter_open_emergencies_of(
+        &self,
+        unit: Option<UnitId>,
+    ) -> impl Iterator<Item = &ShownMessage> {
+        (self.iter_topic(Topic::Emergencies, unit))
+            .filter(|shown| self.get_cancellation(shown.message.id).is_none())
+    }
+
+    fn iter_receipts_of(
+        &self,
+        id: MessageId,
+        unit: Option<UnitId>,
+    ) -> impl Iterator<Item = (&ShownMessage, ReceiptState)> {
+        (self.iter_topic(Topic::Receipts(id), unit)).filter_map(|shown| match shown.message.body {
+            MessageBody::Receipt { state, .. } => Some((shown, state)),
+            _ => None,
+        })
+    }
+
+    /// Returns what `signer` has said of `topic`, or else what any unit has.
+    fn iter_topic(
+        &self,
+        topic: Topic,
+        signer: Option<UnitId>,
+    ) -> impl Iterator<Item = &ShownMessage> {
+        let first = (topic, signer.unwrap_or(UnitId(0)), MessageId::MIN);
+        let last = (topic, signer.unwrap_or(UnitId(u16::MAX)), MessageId::MAX);
+        (self.contents.topics.range(first..=last)).filter_map(|(_, _, id)| self.get_message(*id))
+    }
+
+    fn edit_contents(&mut self) -> &mut Contents {
+        self.revision += 1;
+        Arc::make_mut(&mut self.contents)
+    }
+}
+
+fn get_index(ShownMessage { message, .. }: &ShownMessage) -> (Topic, UnitId, MessageId) {
+    (
+        Topic::from_body(&message.body),
+        message.key.unit,
+        message.id,
+    )
+}

@@ -1,0 +1,213 @@
+// Emergencies, orders and texts: the bar of those that cannot wait, and the tab with all of them.
+
+import {
+  acknowledgeMessage,
+  openCancellation,
+  openDutyChange,
+  openOrder,
+  openReplacement,
+  openText,
+} from "./actions.js";
+import { getElement, setText, setTone } from "./dom.js";
+import { EmergencyButton } from "./emergency-button.js";
+import { describeSignature, formatSigner } from "./format.js";
+import { MessageRows } from "./message-rows.js";
+import { playSignal } from "./signal.js";
+
+/** @import { Emergency, Messages, Order, Signature, TextMessage } from "./api.js" */
+/** @import { MessageRow } from "./message-rows.js" */
+/** @import { Snapshot, Unit } from "./model.js" */
+
+/** @typedef {{messages: Messages, units: Map<number, Unit>, time: string | null}} View */
+
+const MAX_SIGNER_COUNT = 3;
+
+export class MessagePanels {
+  #urgentRows = new MessageRows(getElement("urgent"));
+  #allRows = new MessageRows(getElement("message-list"));
+  /** @type {string[]} */
+  #urgentIds = [];
+  /** @type {Unit[]} */
+  #units = [];
+  #emergencyButton;
+  #onSelect;
+
+  /**
+   * @param {(unitIds: number[]) => void} onSelect
+   * @param {() => void} onChange
+   */
+  constructor(onSelect, onChange) {
+    this.#onSelect = onSelect;
+    this.#emergencyButton = new EmergencyButton(onChange);
+    getElement("new-text").addEventListener("click", openText);
+    getElement("new-order").addEventListener("click", () => openOrder(this.#units));
+    getElement("new-duty").addEventListener("click", () => openDutyChange(this.#units));
+  }
+
+  /**
+   * @param {Snapshot | null} snapshot
+   * @param {Map<number, Unit>} units
+   */
+  update(snapshot, units) {
+    const view = snapshot && { messages: snapshot.messages, units, time: snapshot.picture.time };
+    const urgentRows = [...describeUnsentEmergency(this.#emergencyButton.failure)];
+    if (view) {
+      urgentRows.push(...this.#listUrgentRows(view));
+      this.#showTab(view);
+    }
+    if (urgentRows.some(({ id }) => !this.#urgentIds.includes(id))) {
+      playSignal();
+      getElement("urgent").scrollTop = 0;
+    }
+    this.#urgentIds = urgentRows.map(({ id }) => id);
+    this.#urgentRows.update(urgentRows);
+    const count = getElement("urgent-count");
+    setText(count, urgentRows.length > 1 ? `${urgentRows.length} urgent messages` : "");
+    if (urgentRows.length > 0) document.title = `${urgentRows[0].title} · firemesh`;
+  }
+
+  /**
+   * An order comes first, because it ends once it is acknowledged, and open emergencies stay.
+   * @param {View} view
+   */
+  #listUrgentRows(view) {
+    const { emergencies, orders, own_id } = view.messages;
+    const open = emergencies.filter((emergency) => !emergency.cancelled_by);
+    const own = open.filter(({ signed_by }) => signed_by.unit_id === own_id);
+    this.#emergencyButton.openIds = own.map(({ id }) => id);
+    const others = open.filter((emergency) => !own.includes(emergency));
+    const describe = (/** @type {Emergency} */ emergency) => describeEmergency(emergency, view, this.#onSelect);
+    return [
+      ...orders.filter((order) => isOrderUnanswered(order, own_id)).map((order) => describeOrder(order, view, false)),
+      ...own.map(describe),
+      ...others.filter(({ acknowledged_by }) => !hasSigner(acknowledged_by, own_id)).map(describe),
+      ...others.filter(({ acknowledged_by }) => hasSigner(acknowledged_by, own_id)).map(describe),
+      ...listUnansweredTexts(view.messages).map((text) => describeText(text, view)),
+    ];
+  }
+
+  /** @param {View} view */
+  #showTab(view) {
+    const { emergencies, orders, texts, own_id, has_command_role } = view.messages;
+    this.#units = [...view.units.values()].filter(({ data }) => has_command_role || data.id === own_id);
+    getElement("new-order").hidden = !has_command_role;
+    getElement("new-text").hidden = has_command_role;
+    const ownTexts = texts.filter(({ signed_by }) => has_command_role || signed_by.unit_id === own_id);
+    const unanswered = listUnansweredTexts(view.messages);
+    setText(getElement("message-count"), unanswered.length > 0 ? String(unanswered.length) : "");
+    setTone(getElement("message-count"), "caution");
+    if (getElement("messages").clientWidth === 0) return;
+    const rows = [
+      ...unanswered.map((text) => describeText(text, view)),
+      ...orders
+        .filter((order) => has_command_role || listAddressees(order).includes(own_id))
+        .map((order) => describeOrder(order, view, has_command_role)),
+      ...ownTexts.filter((text) => !unanswered.includes(text)).map((text) => describeText(text, view)),
+      ...emergencies.map((emergency) => describeEmergency(emergency, view, this.#onSelect)),
+    ];
+    setText(getElement("message-note"), rows.length > 0 ? "" : "No messages.");
+    this.#allRows.update(rows);
+  }
+}
+
+/** @type {(signatures: Signature[], unitId: number) => boolean} */
+function hasSigner(signatures, unitId) {
+  return signatures.some(({ unit_id }) => unit_id === unitId);
+}
+
+/** @param {Messages} messages */
+function listUnansweredTexts({ texts, has_command_role }) {
+  return texts.filter((text) => has_command_role && text.acknowledged_by.length === 0);
+}
+
+/** @param {Order} order */
+function listAddressees({ not_received, received, acknowledged }) {
+  return [...not_received, ...received, ...acknowledged];
+}
+
+/** @type {(order: Order, unitId: number) => boolean} */
+function isOrderUnanswered({ superseded_by, not_received, received, signed_by }, unitId) {
+  return !superseded_by && signed_by.unit_id !== unitId && (not_received.includes(unitId) || received.includes(unitId));
+}
+
+/** @type {(failure: string | null) => MessageRow[]} */
+function describeUnsentEmergency(failure) {
+  if (failure === null) return [];
+  const title = failure ? "Your emergency is NOT SENT" : "Sending your emergency";
+  const text = failure && "Call for help by voice. This page keeps trying while it is open.";
+  return [{ id: "unsent", title, text, state: failure, tone: "danger", buttons: [] }];
+}
+
+/**
+ * Names those with the command role first.
+ * @type {(signatures: Signature[], units: Map<number, Unit>) => string}
+ */
+function listSigners(signatures, units) {
+  const isCommand = (/** @type {Signature} */ { unit_id }) => units.get(unit_id)?.data.role === "command";
+  const names = [
+    ...signatures.filter(isCommand).map((signature) => `${formatSigner(signature)} (command)`),
+    ...signatures.filter((signature) => !isCommand(signature)).map(formatSigner),
+  ];
+  const otherCount = names.length - MAX_SIGNER_COUNT;
+  return names.slice(0, MAX_SIGNER_COUNT).join(", ") + (otherCount > 0 ? ` and ${otherCount} more` : "");
+}
+
+/** @type {(emergency: Emergency, view: View, onSelect: (unitIds: number[]) => void) => MessageRow} */
+function describeEmergency(emergency, { messages, units, time }, onSelect) {
+  const { id, signed_by, text, cancelled_by } = emergency;
+  const isOwn = signed_by.unit_id === messages.own_id;
+  const title = `${isOwn ? "Your emergency" : "Emergency"}: ${describeSignature(signed_by, time)}`;
+  if (cancelled_by)
+    return { id, title, text, state: `Cancelled by ${describeSignature(cancelled_by, time)}`, buttons: [] };
+  const signers = emergency.acknowledged_by.filter(({ unit_id }) => unit_id !== signed_by.unit_id);
+  const advice = isOwn ? " Call by voice too." : "";
+  const state =
+    signers.length > 0 ? `Acknowledged by ${listSigners(signers, units)}` : `Nobody has acknowledged it.${advice}`;
+  /** @type {MessageRow["buttons"]} */
+  const buttons = isOwn ? [] : [["Show", () => onSelect([signed_by.unit_id])]];
+  if (!isOwn && !hasSigner(signers, messages.own_id)) buttons.push(["Acknowledge", () => acknowledgeMessage(id)]);
+  if (isOwn || messages.has_command_role) buttons.push(["Cancel", () => openCancellation(emergency)]);
+  return { id, title, text, state, tone: "danger", buttons };
+}
+
+/** @type {(order: Order, view: View, hasTally: boolean) => MessageRow} */
+function describeOrder(order, { messages, units, time }, hasTally) {
+  const { id, text, superseded_by, not_received, received, acknowledged } = order;
+  const isUnanswered = isOrderUnanswered(order, messages.own_id);
+  const kind = superseded_by ? "Replaced order" : order.supersedes ? "Changed order" : "Order";
+  const row = { id, title: `${kind} from ${describeSignature(order.signed_by, time)}`, text };
+  /** @type {MessageRow["buttons"]} */
+  const buttons = isUnanswered ? [["Acknowledge", () => acknowledgeMessage(id)]] : [];
+  if (!hasTally) {
+    const state = acknowledged.includes(messages.own_id) ? "You have acknowledged it." : "";
+    return { ...row, state, tone: isUnanswered && "caution", buttons };
+  }
+  if (!superseded_by) buttons.push(["Replace", () => openReplacement(order)]);
+  const groups = Object.entries({ "Not received": not_received, Received: received, Acknowledged: acknowledged });
+  const listNames = (/** @type {number[]} */ ids) => ids.map((id) => units.get(id)?.label ?? `id ${id}`).join(", ");
+  return {
+    ...row,
+    state: groups.map(([name, ids]) => `${name}\u00a0${ids.length}`).join(" · "),
+    details: groups.flatMap(([name, ids]) => (ids.length > 0 ? `${name}: ${listNames(ids)}` : [])).join("\n"),
+    tone: !superseded_by && not_received.length + received.length > 0 && "caution",
+    buttons,
+  };
+}
+
+/** @type {(message: TextMessage, view: View) => MessageRow} */
+function describeText({ id, signed_by, text, received_by, acknowledged_by }, { messages, units, time }) {
+  const isAnswered = acknowledged_by.length > 0;
+  let state = messages.has_command_role ? "" : "Command has not received it.";
+  if (received_by.length > 0 && !messages.has_command_role) state = `Received by ${listSigners(received_by, units)}`;
+  if (isAnswered) state = `Acknowledged by ${listSigners(acknowledged_by, units)}`;
+  /** @type {MessageRow["buttons"]} */
+  const buttons = messages.has_command_role && !isAnswered ? [["Acknowledge", () => acknowledgeMessage(id)]] : [];
+  return {
+    id,
+    title: `Text from ${describeSignature(signed_by, time)}`,
+    text,
+    state,
+    tone: !isAnswered && "caution",
+    buttons,
+  };
+}

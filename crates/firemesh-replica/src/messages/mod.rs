@@ -1,0 +1,12 @@
+//! The messages that a node holds: their merge rule, their file, and the signing of its own.
+
+mod author;
+mod file;
+mod quota;
+mod receipt_carrier;
+mod store;
+
+pub use self::author::{MessageAuthor, Signatory};
+pub use self::file::decode_log_entries;
+pub(crate) use self::file::{MessageFile, decode_messages, encode_log_entry, encode_messages};
+pub use self::store::{MessageChange, MessageContext, MessageStore, Origin};

@@ -1,0 +1,44 @@
+//! Takes the receipts and the health reports in verified runs.
+
+use firemesh_log::Run;
+use firemesh_types::{FeedEvent, HealthReport, Monotonic, Trust};
+
+use crate::{Output, Replica};
+
+impl Replica {
+    /// `run` is under its unit's current key.
+    pub(super) fn observe_extension(
+        &mut self,
+        now: Monotonic,
+        run: &Run,
+        is_outdated: bool,
+        outputs: &mut Vec<Output>,
+    ) {
+        let Some(preamble) = &run.preamble else {
+            return;
+        };
+        let (key, extension) = (run.certificate.key, &preamble.extension);
+        if let Some(health) = extension.health.filter(|_| !is_outdated) {
+            let survey = preamble.survey.clone().unwrap_or_default();
+            let report = HealthReport {
+                key,
+                sequence: run.updates[0].slot(),
+                health,
+                net: run.certificate.net.clone(),
+                range_codes: survey.range_codes,
+                unheard: survey.unheard,
+            };
+            outputs.push(Output::Feed(FeedEvent::HealthReported(Box::new(report))));
+        }
+        for receipt in &extension.receipts {
+            if self.directory.get_known_trust(key) == Trust::Trusted {
+                (self.messages).observe_run_receipt(
+                    now,
+                    self.get_own_key().unit,
+                    key.unit,
+                    *receipt,
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Zones under the merge rule.
+
+use firemesh_log::MAX_MESSAGE_BYTES;
+use firemesh_types::{
+    MAX_LABEL_BYTES, MAX_ZONE_VERTEX_COUNT, MessageRefusal, PerimeterVertex, Zone, ZoneKind,
+    ZoneShape,
+};
+
+use super::*;
+
+const CREW_QUOTA: i64 = 16;
+
+fn create_zone(kind: ZoneKind, lifetime_s: i64) -> MessageBody {
+    MessageBody::Zone(Box::new(Zone {
+        kind,
+        name: String::new(),
+        shape: ZoneShape::Circle {
+            center: PerimeterVertex::default(),
+            radius_m: 100,
+        },
+        expiry_ms: NOW_MS + lifetime_s * 1000,
+        drawing_tag: None,
+    }))
+}
+
+fn create_withdrawal(zone: MessageId) -> MessageBody {
+    MessageBody::Cancellation {
+        target: zone,
+        on_behalf_of: None,
+    }
+}
+
+#[test]
+fn shared_zones_depend_on_neither_order_nor_the_time_of_arrival() {
+    let fleet = Fleet::enroll();
+    for seed in 0..30 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut messages = Vec::new();
+        for serial in 0..40 {
+            let body = create_zone(ZoneKind::SpotFire, rng.random_range(1..100));
+            let zone = fleet.sign(CREW, serial, body);
+            let canceller = rng.random_range(0..6);
+            messages.extend((canceller <= CREW).then(|| fleet.cancel(canceller, &zone)));
+            messages.push(zone);
+        }
+        let (mut early, mut late) = (fleet.start_node(), fleet.start_node());
+        early.merge_slowly(&messages);
+        let time_ms = Some(NOW_MS + rng.random_range(0..90_000));
+        (early.time_ms, late.time_ms) = (time_ms, time_ms);
+        early.refresh();
+        messages.shuffle(&mut rng);
+        late.merge_slowly(&messages);
+        assert!(!early.list_shared().is_empty(), "seed {seed}");
+        assert!(early.list_shared() == late.list_shared(), "seed {seed}");
+    }
+}
+
+#[test]
+fn withdrawn_zone_stays_away_after_shorter_ones_have_filled_the_quota_and_expired() {
+    let fleet = Fleet::enroll();
+    let zone = fleet.sign(CREW, 0, create_zone(ZoneKind::SpotFire, 1000));
+    let (withdrawal, mut node) = (fleet.cancel(COMMAND, &zone), fleet.start_node());
+    node.merge(&withdrawal);
+    for serial in 1..=CREW_QUOTA as u64 {
+        node.merge_slowly([&fleet.sign(CREW, serial, create_zone(ZoneKind::SpotFire, 10))]);
+    }
+    node.time_ms = Some(NOW_MS + 10_000);
+    node.refresh();
+    assert!(!node.merge(&zone));
+    node.assert_shares(&[&withdrawal]);
+    node.time_ms = Some(NOW_MS + 1_000_000);
+    node.refresh();
+    assert!(!node.merge(&zone) && !node.merge(&withdrawal));
+    node.assert_shares(&[]);
+}
+
+#[test]
+fn author_displaces_no_zone_that_is_in_effect() {
+    let fleet = Fleet::enroll();
+    let (mut node, mut author) = (fleet.start_node(), MessageAuthor::new([0; 32]));
+    let mut sign_bodies = |bodies: &[MessageBody]| {
+        node.run_author(&fleet, |store, signatory| {
+            author.sign_bodies(store, signatory, bodies)
+        })
+    };
+    let zones = Vec::from_iter((1..=30).map(|index| create_zone(ZoneKind::SpotFire, 10 * index)));
+    let refusal = Err(MessageRefusal::TooManyZones(CREW_QUOTA as usize));
+    assert_eq!(sign_bodies(&zones), refusal);
+    let ids = sign_bodies(&zones[1..=CREW_QUOTA as usize]).unwrap();
+    assert_eq!(sign_bodies(&zones[29..]), refusal);
+    assert_eq!(
+        sign_bodies(&[zones[29].clone(), create_withdrawal(ids[1])]),
+        refusal
+    );
+    assert_eq!(
+        sign_bodies(&[zones[0].clone(), create_withdrawal(ids[0])]),
+        refusal
+    );
+    sign_bodies(&[zones[29].clone(), create_withdrawal(ids[0])]).unwrap();
+    assert_eq!(node.list_shared().len(), CREW_QUOTA as usize);
+}
+
+#[test]
+fn crew_marks_only_spot_fires_and_withdraws_only_its_own() {
+    let fleet = Fleet::enroll();
+    let sign_body = |body, attachment| {
+        SignedMessage::sign(&fleet.identities[CREW], create_stamp(0), body, attachment)
+    };
+    let other = fleet.sign(3, 0, create_zone(ZoneKind::SpotFire, 10));
+    for (body, attachment) in [
+        (create_zone(ZoneKind::SafetyZone, 10), None),
+        (create_zone(ZoneKind::DropZone, 10), None),
+        (create_zone(ZoneKind::NoFlyZone, 10), None),
+        (create_withdrawal(get_id(&other)), Some(&other)),
+    ] {
+        let result = sign_body(body, attachment);
+        assert!(matches!(result, Err(MessageRefusal::NoCommandRole(_))));
+    }
+}
+
+#[test]
+fn revocation_removes_a_safety_zone_and_keeps_a_hazard_shown() {
+    let mut fleet = Fleet::enroll();
+    let [safety_zone, drop_zone] = [ZoneKind::SafetyZone, ZoneKind::DropZone]
+        .map(|kind| fleet.sign(COMMAND, 0, create_zone(kind, 1000)));
+    let mut node = fleet.start_node();
+    node.merge_slowly([&safety_zone, &drop_zone]);
+    fleet.revoke(COMMAND);
+    node.directory = fleet.load_directory();
+    node.refresh();
+    let changes = node.store.take_changes().into_iter();
+    let removed_ids = Vec::from_iter(changes.filter_map(|change| match change {
+        MessageChange::Removed(id) => Some(id),
+        _ => None,
+    }));
+    assert_eq!(removed_ids, [get_id(&safety_zone)]);
+    assert!(!node.merge(&safety_zone));
+    node.assert_shares(&[]);
+}
+
+#[test]
+fn largest_zone_fits_into_its_withdrawal() {
+    let fleet = Fleet::enroll();
+    let vertices = (0..MAX_ZONE_VERTEX_COUNT as i32).map(|index| PerimeterVertex {
+        latitude: (8_000_000 + index) * (1 - index % 2 * 2),
+        longitude: 17_000_000 * (1 - index % 2 * 2),
+    });
+    let zone = Zone {
+        kind: ZoneKind::NoFlyZone,
+        name: "x".repeat(MAX_LABEL_BYTES),
+        shape: ZoneShape::Polygon(vertices.collect()),
+        expiry_ms: UnixMs::MAX,
+        drawing_tag: Some(u32::MAX),
+    };
+    let zone = fleet.sign(COMMAND, u64::MAX, MessageBody::Zone(zone.into()));
+    let withdrawal = fleet.cancel(COMMAND, &zone);
+    assert!(withdrawal.get_bytes().len() <= MAX_MESSAGE_BYTES);
+    assert!(fleet.start_node().merge(&withdrawal));
+}
+
+#[test]
+fn withdrawal_by_a_revoked_key_lapses_only_for_a_hazard() {
+    for (kind, is_lapsed) in [(ZoneKind::DropZone, true), (ZoneKind::SafetyZone, false)] {
+        let mut fleet = Fleet::enroll();
+        let withdrawal = fleet.cancel(1, &fleet.sign(COMMAND, 0, create_zone(kind, 1000)));
+        let mut node = fleet.start_node();
+        node.merge(&withdrawal);
+        fleet.revoke(1);
+        node.directory = fleet.load_directory();
+        for _ in 0..2 {
+            node.now = node.now + Duration::from_secs(60);
+            node.refresh();
+        }
+        let is_removed = (node.store.take_changes().iter()).any(
+            |change| matches!(change, MessageChange::Removed(id) if *id == get_id(&withdrawal)),
+        );
+        assert_eq!(is_removed, is_lapsed, "{kind:?}");
+    }
+}
+
+/// Known issue "A withdrawn safety zone can stand".
+#[test]
+#[should_panic(expected = "the withdrawal has not reached the node that was away")]
+fn withdrawal_by_a_revoked_key_reaches_a_node_that_holds_its_safety_zone() {
+    let mut fleet = Fleet::enroll();
+    let zone = fleet.sign(COMMAND, 0, create_zone(ZoneKind::SafetyZone, 1000));
+    let withdrawal = fleet.cancel(1, &zone);
+    let (mut witness, mut absent) = (fleet.start_node(), fleet.start_node());
+    assert!(witness.merge(&withdrawal) && absent.merge(&zone));
+    fleet.revoke(1);
+    for node in [&mut witness, &mut absent] {
+        node.directory = fleet.load_directory();
+        node.refresh();
+    }
+    assert!(
+        (witness.list_shared().iter()).any(|bytes| absent.merge_bytes(bytes)),
+        "the withdrawal has not reached the node that was away"
+    );
+}

@@ -1,0 +1,235 @@
+//! `firemesh incident` on stored files.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use firemesh_log::{Roster, decode_bundle, encode_bundle};
+use firemesh_node::history::HistoryReader;
+use firemesh_node::history::export::verify_export;
+use tempfile::TempDir;
+
+use crate::synthetic::*;
+use crate::{create_history, get_stderr, list_exported_seconds};
+
+pub fn read_roster(directory: &Path) -> Roster {
+    Roster::decode(&fs::read(directory.join("roster.bin")).unwrap()).unwrap()
+}
+
+/// Returns the exit status and the output of the verification, and the rows of its gaps.
+pub fn export_and_verify(directory: &Path) -> (i32, String, Vec<String>) {
+    let export = run_firemesh(directory, "incident export --output incident.fmx");
+    let key = hex::encode(read_roster(directory).incident.authority_public_key);
+    let arguments =
+        format!("incident verify incident.fmx --authority {key} --gaps gaps.csv --extract files");
+    let output = run_firemesh(directory, &arguments);
+    let [export_text, text] =
+        [export.stdout, output.stdout].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert_eq!(
+        export_text
+            .lines()
+            .filter(|line| text.contains(line))
+            .count(),
+        2
+    );
+    let gaps = fs::read_to_string(directory.join("gaps.csv")).unwrap();
+    (
+        output.status.code().unwrap(),
+        text,
+        Vec::from_iter(gaps.lines().skip(1).map(str::to_owned)),
+    )
+}
+
+/// Returns `bytes` with one position moved, under the old signature.
+pub fn forge_bundle(roster: &Roster, bytes: &[u8]) -> Vec<u8> {
+    let resolve =
+        |key: firemesh_types::KeyId| roster.certificates.get(key.unit.to_index()).cloned();
+    let bundle = decode_bundle(bytes, resolve).unwrap();
+    let mut runs = bundle.runs().to_vec();
+    let run = runs.last_mut().unwrap();
+    let mut head = *run.head().update();
+    head.report.fix.as_mut().unwrap().latitude += 1;
+    *run.updates.last_mut().unwrap() = firemesh_log::HashedUpdate::new(&run.certificate, head);
+    encode_bundle(&firemesh_log::Bundle::new(bundle.slot(), runs, bundle.seal().clone()).unwrap())
+}
+
+#[test]
+fn each_units_gaps_are_listed_and_the_extracted_history_is_the_nodes() {
+    let directory = TempDir::new().unwrap();
+    let directory = directory.path();
+    let seconds = create_partial_incident(directory, 5, 120, 1, |unit, second| match unit {
+        0 => !(30..50).contains(&second),
+        1 => second < 100 && !(10..19).contains(&second),
+        2 => second >= 60,
+        _ => unit == 3,
+    });
+    write_segments(directory, &seconds);
+    let (code, text, gaps) = export_and_verify(directory);
+    assert!(
+        code == 0 && text.contains("5, of which 4 have gaps"),
+        "{text}"
+    );
+    assert!(text.contains("\"Crew 4\": no position at all"), "{text}");
+    let time = |clock| format!("2027-08-11T16:{clock}Z");
+    let expected = [
+        (
+            "\"'=1+1 <b>&\"\"Squad\"\", 7\",0",
+            "00:29.500",
+            "00:50.000",
+            20,
+        ),
+        ("Crew 1,1", "01:39.500", "01:59.500", 20),
+        ("Crew 2,2", "00:00.000", "01:00.000", 60),
+        ("Crew 4,4", "00:00.000", "01:59.500", 119),
+    ]
+    .map(|(unit, from, to, length)| {
+        format!("{unit},{},{},{length},no_update", time(from), time(to))
+    });
+    assert_eq!(gaps, expected);
+    let extracted = run_history(directory, "0 --extracted files");
+    assert_eq!(list_exported_seconds(&extracted).len(), 100);
+    assert_eq!(extracted, run_history(directory, "0"));
+
+    let output = run_firemesh(directory, "incident export --output incident.fmx");
+    assert!(get_stderr(&output).contains("exists already"));
+    let key = "1".repeat(64);
+    let output = run_firemesh(
+        directory,
+        &format!("incident verify incident.fmx --authority {key} --extract other"),
+    );
+    assert_eq!(output.stdout, b"invalid: it is from another authority\n");
+    assert!(output.status.code() == Some(1) && !directory.join("other").exists());
+}
+
+#[test]
+fn any_altered_missing_or_added_byte_is_detected() {
+    let directory = TempDir::new().unwrap();
+    let directory = directory.path();
+    write_segments(directory, &create_incident(directory, 1, 3));
+    fs::write(directory.join("state/archive-9-alerts"), "{}\n").unwrap();
+    assert_eq!(export_and_verify(directory).0, 0);
+    let bytes = fs::read(directory.join("incident.fmx")).unwrap();
+    let key = read_roster(directory).incident.authority_public_key;
+    let is_valid = |bytes: &[u8]| verify_export(bytes, &key, None).is_ok();
+    assert!(is_valid(&bytes) && !is_valid(&[&bytes[..], &[0]].concat()));
+    for index in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[index] ^= 1 << (index % 8);
+        assert!(
+            !is_valid(&altered) && !is_valid(&bytes[..index]),
+            "byte {index}"
+        );
+    }
+}
+
+#[test]
+fn exporter_cannot_invent_a_position_at_any_distance_from_a_checkpoint() {
+    let directory = TempDir::new().unwrap();
+    let mut seconds = create_incident(directory.path(), 3, 300);
+    let roster = read_roster(directory.path());
+    // Every 17th, and a stretch that is long enough to be a gap.
+    let forged_seconds = Vec::from_iter((0..280).step_by(17).chain(285..300));
+    for &second in &forged_seconds {
+        seconds[second][0] = forge_bundle(&roster, &seconds[second][0]);
+    }
+    write_segments(directory.path(), &seconds);
+    let (code, text, gaps) = export_and_verify(directory.path());
+    let counts = format!("time, {} invalid, 0 unreadable", forged_seconds.len());
+    assert!(
+        code == 1 && text.starts_with("invalid") && text.contains(&counts),
+        "{text}"
+    );
+    assert_eq!(gaps.len(), 3);
+}
+
+#[test]
+fn checkpoints_spare_most_signature_checks() {
+    let directory = create_history(|_| {});
+    let (code, text, gaps) = export_and_verify(directory.path());
+    assert!(code == 0 && gaps.is_empty());
+    // The runs from the three units' last checkpoints on.
+    assert!(text.contains("300 authentic (14 by signature"), "{text}");
+}
+
+#[test]
+fn state_of_version_1_is_exported_whole_with_its_proof() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../firemesh-node/tests/fixtures/v1");
+    let directory = TempDir::new().unwrap();
+    let directory = directory.path();
+    for name in ["identity.key", "roster.bin"] {
+        fs::copy(fixture.join(name), directory.join(name)).unwrap();
+    }
+    fs::set_permissions(
+        directory.join("identity.key"),
+        Permissions::from_mode(0o600),
+    )
+    .unwrap();
+    let config = format!(
+        "state_directory = {:?}\nradio.udp = {{}}",
+        fixture.join("state")
+    );
+    fs::write(directory.join("node.toml"), config).unwrap();
+    let (code, text, _) = export_and_verify(directory);
+    assert!(
+        code == 0 && text.contains("0 invalid, 0 unreadable"),
+        "{text}"
+    );
+    assert!(
+        text.contains("of unit 4 signed conflicting updates"),
+        "{text}"
+    );
+    let positions = run_history(directory, "0 --extracted files");
+    assert_eq!(crate::read_rows(&positions).len(), 53);
+    assert_eq!(positions, run_history(directory, "0"));
+}
+
+#[test]
+fn export_holds_no_secret_and_without_history_names_every_unit() {
+    let directory = create_history(|_| {});
+    let (directory, state) = (directory.path(), directory.path().join("state"));
+    fs::remove_dir_all(&state).unwrap();
+    fs::create_dir(&state).unwrap();
+    let identity_file = fs::read(directory.join("identity.key")).unwrap();
+    fs::write(state.join("identity"), &identity_file).unwrap();
+    assert!(
+        export_and_verify(directory)
+            .1
+            .contains("3, of which 3 have gaps")
+    );
+    // The roster has every public part of an identity, so the rest is secret.
+    let [export, roster] =
+        ["incident.fmx", "roster.bin"].map(|name| fs::read(directory.join(name)).unwrap());
+    let has_part = |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).any(|other| other == part);
+    let secrets = Vec::from_iter(
+        identity_file
+            .chunks_exact(16)
+            .filter(|part| !has_part(&roster, part)),
+    );
+    assert!(secrets.len() >= 6 && !secrets.iter().any(|part| has_part(&export, part)));
+}
+
+#[test]
+fn silence_before_the_last_alert_is_a_gap() {
+    let directory = create_history(|_| {});
+    let roster = read_roster(directory.path());
+    let end_ms = HistoryReader::open(&directory.path().join("state"), &roster)
+        .map(|reader| reader.get_end_time_ms());
+    let end_ms = end_ms.unwrap().unwrap();
+    // The first is of a time that was ahead.
+    let lines =
+        [86_400_000, 30_000].map(|offset_ms| format!("{{\"time_ms\":{}}}\n", end_ms + offset_ms));
+    fs::write(
+        directory.path().join("state/archive-9-alerts"),
+        lines.concat(),
+    )
+    .unwrap();
+    let (code, text, gaps) = export_and_verify(directory.path());
+    assert!(
+        code == 0 && gaps.len() == roster.certificates.len(),
+        "{text}"
+    );
+    assert!(
+        gaps.iter().all(|gap| gap.ends_with(",30,no_update")),
+        "{gaps:?}"
+    );
+}

@@ -1,0 +1,1 @@
+<event uid="a" type="u-d-c-c"><point lat="44.1" lon="-121.3"/><detail><shape><ellipse major="90" minor="90"/></shape><link point="1,2"/><link point="1,3"/><link point="2,3"/><link point="1,2"/><contact callsign="DZ 1"/></detail></event>
