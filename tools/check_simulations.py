@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 EXIT_PROMISE_BROKEN = 1
-README_FILE = Path(__file__).resolve().parents[1] / "README.md"
+KNOWN_ISSUES_FILE = Path(__file__).resolve().parents[1] / "docs/known-issues.md"
 
 
 def count_violations(report: Mapping[str, Any]) -> dict[str, int]:
@@ -67,10 +67,10 @@ def main() -> int:
     tables = tomllib.loads(Path(expected_failures_file).read_text())
     exit_status = subprocess.run([*command, "--output", output_name], check=False).returncode
     errors = list(list_errors(output_directory, tables.get(output_directory.name, {}), exit_status))
-    known_issues = README_FILE.read_text().partition("## Known issues")[2]
+    known_issues = KNOWN_ISSUES_FILE.read_text()
     for name, expected in tables.get(output_directory.name, {}).items():
         if f"**{expected['known_issue']}" not in known_issues:
-            errors.append(f"{name}: README.md has no known issue {expected['known_issue']!r}")
+            errors.append(f"{name}: docs/known-issues.md has no entry {expected['known_issue']!r}")
     for error in errors:
         print(f"UNEXPECTED: {error}")
     return 1 if errors else 0

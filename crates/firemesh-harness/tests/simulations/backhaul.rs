@@ -112,7 +112,7 @@ fn a_node_with_two_radios_joins_their_nets_through_its_restart_and_key_change() 
     }
 }
 
-/// A few pairs are late, as the README's known issue "Several large nets" says.
+/// A few pairs are late, as the known issue "Several large nets" says.
 #[test]
 fn nets_that_skip_imported_runs_still_get_every_unit_and_each_last_run() {
     let report = simulate_text(include_str!(

@@ -7,7 +7,7 @@ fn a_chain_keeps_the_deadline_from_its_second_signed_slot() {
     assert_chain_is_on_time(29);
 }
 
-/// Known issue "Slots of several seconds" in README.md.
+/// Known issue "Slots of several seconds".
 #[test]
 #[should_panic(expected = "after its fix")]
 fn a_chain_keeps_the_deadline_from_its_first_signed_slot() {

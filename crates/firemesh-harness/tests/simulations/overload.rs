@@ -36,7 +36,7 @@ fn simulate_seeds(bitrate_bps: usize, script: &str, known_clauses: &[Clause]) ->
 }
 
 /// Asserts that no pair is late after the recovery. `known_failures` are the expected failures of
-/// the README's known issue "Slow recovery": a seed, and the last second in which it is still late.
+/// the known issue "Slow recovery": a seed, and the last second in which it is still late.
 #[track_caller]
 fn assert_recovery(reports: &[Report], overload_end_s: usize, known_failures: &[(u64, usize)]) {
     let find_last_late_second = |report: &Report| {
