@@ -19,7 +19,7 @@ was not controlled, and each setting ran once for 20 s, so only the orders of ma
 | arbiter and hubs under `SCHED_FIFO` | 1,243 ms at the start, then 77 ms | 11 ms/s | 0 |
 | also recorders under `SCHED_FIFO`, and nodes lower their own priority | 168 ms | 9 ms/s | 0 |
 
-The guess that nice values would be enough was wrong. Linux's autogroups give each terminal session one weight,
+The guess that nice values would be enough was wrong. Linux's autogroups give each terminal one weight,
 which a run spreads over all its CPUs. Nice values only divide that weight inside the group, so one
 compiler in another terminal outweighs everything that the run has on that CPU.
 

@@ -20,7 +20,7 @@ misstate an age, so it is applied at once and needs no confirmation. [The rules]
 | Give up one slot at each jump back, to raise the named slot | A signer's test failed, since the unit was silent a slot longer | Only from the second jump on |
 | One answer and the system clock outvote a node that is ahead | `signing_resumes_after_a_key_change_under_a_time_that_was_an_hour_ahead` failed | Two answers |
 
-**Experiment.** The 129 tests of `firemesh-proto/tests/time` ran unchanged but for the helper that reads an age. On the first run, ten expected failures passed, and five tests failed: three because a bundle's other runs had lost their offset at a restart, one because stored heads
+**Experiment.** The 129 tests of `firemesh-proto/tests/time` ran unchanged but for the function that reads an age. On the first run, ten expected failures passed, and five tests failed: three because a bundle's other runs had lost their offset at a restart, one because stored heads
 waited for an undisputed time, and one asserted an edited sequence number. `properties.rs` then ran 60 seeds each of random delays, restarts and disk faults among liars, and of jumps that all receivers share. Seed 8 showed an older position: the picture
 file lacks the named slot, so after a restart a stored run could replace a newer entry. The time record now keeps it. With 100 seeds, seed 44 understated an age: a stored head waited for its verification across a jump,
 and kept the earlier offset. Such bundles are now dropped and offered again. A further test showed that a recording of a time that was ahead looked live when its slots came. With both fixed, 250 seeds of each test pass.

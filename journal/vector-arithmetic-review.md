@@ -56,6 +56,6 @@ Under QEMU, the tests of related keys pass for Haswell, which has only AVX2, for
 
 ## Mutations
 
-Of 49 hand-written mutations, the unit tests of `simd` and `verify` missed 8. Three of those could give a wrong sum: the two in the
+Of 49 model-written mutations, the unit tests of `simd` and `verify` missed 8. Three of those could give a wrong sum: the two in the
 fallback, and no test for the identity at the start of a chain. The tests now miss 2, and neither changes a verdict. One falls back
 for a point whose y has no real part. The other keeps a claim whose key sum is the identity, which the pairing then refuses.
