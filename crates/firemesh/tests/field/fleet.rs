@@ -6,8 +6,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
-use std::sync::atomic::{AtomicU8, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -28,6 +28,7 @@ pub const MAVLINK_PORT: u16 = 14540;
 pub const API_PORT: u16 = 17600;
 
 const RADIO_PORT: u16 = 17601;
+const RESERVATION_PORT: u16 = 17599;
 const UNIT_LIST: &str = "callsign,kind\nAlpha,drone\nBravo,drone\nCharlie,crew\n";
 
 pub struct Fleet {
@@ -184,12 +185,18 @@ impl Fleet {
             .stderr(File::create(&log_file).unwrap())
             .spawn()
             .unwrap();
-        let node = Node {
+        let mut node = Node {
             host,
             process,
             log_file,
         };
         self.set_connected(&node, true);
+        // An answer alone could come from another process at this address.
+        wait_until("the node is up", STARTUP_TIMEOUT, || {
+            let (exit_status, log) = (node.process.try_wait().unwrap(), node.read_log());
+            assert!(exit_status.is_none(), "the node has exited: {log}");
+            log.contains("the node is up").then_some(())
+        });
         wait_until("the API answers", STARTUP_TIMEOUT, || {
             ureq::get(node.format_url("/v1/status")).call().ok()
         });
@@ -347,13 +354,37 @@ pub fn check_repeatedly(duration: Duration, mut check: impl FnMut()) {
 
 /// Each node has a loopback address of its own, so that all can use the same ports.
 pub fn allocate_host() -> IpAddr {
-    static NEXT_HOST_NUMBER: AtomicU8 = AtomicU8::new(2);
-    let [.., high, low] = std::process::id().to_be_bytes();
-    Ipv4Addr::new(
-        127,
-        high,
-        low,
-        NEXT_HOST_NUMBER.fetch_add(1, Ordering::Relaxed),
-    )
-    .into()
+    static SUBNET: LazyLock<(u8, UdpSocket)> = LazyLock::new(reserve_subnet);
+    static HOST_COUNT: AtomicU32 = AtomicU32::new(0);
+    let host_number = u16::try_from(HOST_COUNT.fetch_add(1, Ordering::Relaxed)).unwrap();
+    let [high, low] = host_number.to_be_bytes();
+    Ipv4Addr::new(127, SUBNET.0, high, low).into()
+}
+
+/// Returns the second byte of a /16 subnet, and the socket that keeps other test processes out of it.
+/// The search starts at the process id, to avoid the nodes that a killed test process has left.
+fn reserve_subnet() -> (u8, UdpSocket) {
+    (std::process::id()..)
+        .take(127)
+        .find_map(|index| {
+            let subnet = 128 + (index % 127) as u8;
+            let socket = UdpSocket::bind((Ipv4Addr::new(127, subnet, 0, 0), RESERVATION_PORT));
+            Some((subnet, socket.ok()?))
+        })
+        .expect("no subnet from 127.128 to 127.254 is free")
+}
+
+#[test]
+fn hosts_stay_distinct_beyond_one_byte() {
+    let hosts = BTreeSet::from_iter((0..1000).map(|_| allocate_host()));
+    assert_eq!(hosts.len(), 1000);
+}
+
+#[test]
+#[should_panic(expected = "cannot listen")]
+fn node_whose_address_is_taken_is_not_mistaken_for_the_other() {
+    let (fleet, host) = (Fleet::enroll(), allocate_host());
+    let radio = "radio.udp = { listen = 'HOST:0', destinations = ['HOST:9'] }";
+    let _nodes = ["units/0000-alpha", "units/0001-bravo"]
+        .map(|directory| fleet.start_node_on_host(directory, host, radio));
 }
