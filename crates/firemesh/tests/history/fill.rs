@@ -9,14 +9,12 @@ use firemesh_log::archive::TimeMark;
 use firemesh_log::{Bundle, decode_bundle, encode_bundle};
 use firemesh_node::history::fill::{FillStatus, Filler, NodeView};
 use firemesh_node::storage::{HistoryConfig, StateDirectory};
-use firemesh_types::{ConnectionId, KeyId};
+use firemesh_types::{ConnectionId, KeyId, UnitId};
 use tempfile::TempDir;
 
 use crate::export::{export_and_verify, forge_bundle, read_roster};
 use crate::synthetic::*;
 use crate::{create_history, get_stderr, list_exported_seconds, mark_segments};
-
-const ID: ConnectionId = ConnectionId(1);
 
 /// The post has what `create_history` makes, without the seconds 100 to 199.
 fn create_post() -> TempDir {
@@ -30,6 +28,61 @@ fn create_post() -> TempDir {
     post
 }
 
+fn start_filler(directory: &Path, hour_count: u16, config: HistoryConfig) -> Filler {
+    let mut state = StateDirectory::open(&directory.join("state"), None).unwrap();
+    let (archive, roster) = (state.directory.open_archive(config), read_roster(directory));
+    Filler::new(archive, Arc::new(roster), hour_count).unwrap()
+}
+
+fn create_view() -> NodeView {
+    NodeView {
+        time_ms: Some(FIRST_SLOT as i64 * 500 + 330_000),
+        ..NodeView::default()
+    }
+}
+
+/// Connection `index` joins the fillers `index` and `index + 1`, which have the keys of those units.
+fn connect_fillers(fillers: &mut [Filler], index: usize) {
+    for (own_index, peer_index) in [(index, index + 1), (index + 1, index)] {
+        let key = KeyId {
+            unit: UnitId(peer_index as u16),
+            epoch: 0,
+        };
+        fillers[own_index].add_connection(ConnectionId(index as u64), key);
+    }
+}
+
+/// Polls the filler at `index` and delivers its frames. Returns their length.
+fn poll_filler(fillers: &mut [Filler], index: usize) -> usize {
+    let (mut frames, mut byte_count) = (Vec::new(), 0);
+    fillers[index].poll(&create_view(), |id, frame| frames.push((id, frame)));
+    for (id, frame) in frames {
+        byte_count += frame.len();
+        let peer_index = 2 * id.0 as usize + 1 - index;
+        fillers[peer_index].receive_frame(id, Instant::now(), &frame);
+    }
+    byte_count
+}
+
+/// Returns the first filler's status once `is_done`, and the bytes that the last has sent.
+fn run_fillers(
+    fillers: &mut [Filler],
+    is_done: impl Fn(FillStatus) -> bool,
+) -> (FillStatus, usize) {
+    let (deadline, mut byte_count) = (Instant::now() + Duration::from_secs(100), 0);
+    loop {
+        let last_index = fillers.len() - 1;
+        (0..last_index).for_each(|index| _ = poll_filler(fillers, index));
+        byte_count += poll_filler(fillers, last_index);
+        let status = fillers[0].get_status(&create_view()).unwrap();
+        if is_done(status) {
+            return (status, byte_count);
+        }
+        assert!(Instant::now() < deadline, "{status:?}");
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
 /// Returns the post's status once `is_done`, and the bytes that the gateway has sent.
 fn run_fill(
     post: &Path,
@@ -37,35 +90,10 @@ fn run_fill(
     config: HistoryConfig,
     is_done: impl Fn(FillStatus) -> bool,
 ) -> (FillStatus, usize) {
-    let mut fillers = [(post, 1), (gateway, 0)].map(|(directory, hour_count)| {
-        let mut state = StateDirectory::open(&directory.join("state"), None).unwrap();
-        let (archive, roster) = (state.directory.open_archive(config), read_roster(directory));
-        let key = roster.certificates[1].key;
-        let mut filler = Filler::new(archive, Arc::new(roster), hour_count).unwrap();
-        filler.add_connection(ID, key);
-        filler
-    });
-    let view = NodeView {
-        time_ms: Some(FIRST_SLOT as i64 * 500 + 330_000),
-        ..NodeView::default()
-    };
-    let (deadline, mut byte_count) = (Instant::now() + Duration::from_secs(100), 0);
-    loop {
-        for index in [0, 1] {
-            let mut frames = Vec::new();
-            fillers[index].poll(&view, |_, frame| frames.push(frame));
-            for frame in frames {
-                byte_count += index * frame.len();
-                fillers[1 - index].receive_frame(ID, Instant::now(), &frame);
-            }
-        }
-        let status = fillers[0].get_status(&view).unwrap();
-        if is_done(status) {
-            return (status, byte_count);
-        }
-        assert!(Instant::now() < deadline, "{status:?}");
-        thread::sleep(Duration::from_millis(1));
-    }
+    let mut fillers = [(post, 1), (gateway, 0)]
+        .map(|(directory, hour_count)| start_filler(directory, hour_count, config));
+    connect_fillers(&mut fillers, 0);
+    run_fillers(&mut fillers, is_done)
 }
 
 fn fill_completely(post: &TempDir, gateway: &TempDir) -> (FillStatus, usize) {
@@ -134,4 +162,49 @@ fn full_archive_is_not_refilled_with_what_it_removes() {
     });
     // Of 95. A second window may have been requested before the first removal.
     assert!([10, 20].contains(&status.bundle_count), "{status:?}");
+}
+
+/// Returns a post, a hub with the same gap and a gateway without it, none of them connected.
+fn start_chain() -> ([TempDir; 3], [Filler; 3]) {
+    let directories = [create_post(), create_post(), create_history(|_| {})];
+    let fillers = [(0, 1), (1, 1), (2, 0)].map(|(index, hour_count)| {
+        start_filler(
+            directories[index].path(),
+            hour_count,
+            HistoryConfig::default(),
+        )
+    });
+    (directories, fillers)
+}
+
+#[test]
+fn post_is_not_complete_before_its_hub_has_listed_a_gateway() {
+    let (_directories, mut fillers) = start_chain();
+    connect_fillers(&mut fillers, 1);
+    connect_fillers(&mut fillers, 0);
+    // The gateway is not polled, so the hub awaits its answer.
+    for _ in 0..200 {
+        (0..2).for_each(|index| _ = poll_filler(&mut fillers, index));
+        assert!(!fillers[0].get_status(&create_view()).unwrap().is_complete);
+    }
+    let (status, _) = run_fillers(&mut fillers, |status| status.is_complete);
+    assert_eq!(status.bundle_count, 95);
+}
+
+#[test]
+fn post_is_no_longer_complete_once_a_gateway_connects_to_its_hub() {
+    let (_directories, mut fillers) = start_chain();
+    connect_fillers(&mut fillers, 0);
+    let (status, _) = run_fillers(&mut fillers, |status| status.is_complete);
+    assert_eq!(status.bundle_count, 0);
+    connect_fillers(&mut fillers, 1);
+    // The hub's pipe paces its frames. The post is not polled, so it asks for no new listing.
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while fillers[0].get_status(&create_view()).unwrap().is_complete {
+        assert!(Instant::now() < deadline, "the post still claims all");
+        poll_filler(&mut fillers, 1);
+        thread::sleep(Duration::from_millis(1));
+    }
+    let (status, _) = run_fillers(&mut fillers, |status| status.is_complete);
+    assert_eq!(status.bundle_count, 95);
 }

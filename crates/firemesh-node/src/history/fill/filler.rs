@@ -62,6 +62,8 @@ struct Connection {
     responses: VecDeque<Response>,
     /// This node's requests that are under way, in the order of their responses.
     awaited: VecDeque<(Awaited, Instant)>,
+    /// The last that the peer has learned is that this node is not filling.
+    has_reported_idle: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -105,10 +107,21 @@ impl Filler {
             requests: VecDeque::new(),
             responses: VecDeque::new(),
             awaited: VecDeque::new(),
+            has_reported_idle: false,
         };
         self.connections.insert(id, connection);
         let source = self.sources.entry(key).or_default();
         (source.listed_at, source.has_more_changes) = (None, true);
+        // Until their next listing, the other peers would take their histories for complete.
+        for other in self
+            .connections
+            .values_mut()
+            .filter(|_| self.horizon_ms > 0)
+        {
+            if std::mem::take(&mut other.has_reported_idle) {
+                other.pipe.send_message(&FillMessage::Filling.encode());
+            }
+        }
     }
 
     pub fn remove_connection(&mut self, id: ConnectionId) {
@@ -120,7 +133,8 @@ impl Filler {
         let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
-        if connection.receive_frame(arrival, frame).is_err() {
+        let source = self.sources.entry(connection.key).or_default();
+        if connection.receive_frame(source, arrival, frame).is_err() {
             let unit = connection.key.unit;
             (self.warning).print(format_args!("unit {unit} has sent malformed history"));
             self.remove_connection(id);
@@ -187,9 +201,7 @@ impl Filler {
     /// It waits while the pipe has a backlog, so that a peer can queue only one response.
     fn answer_request(&mut self, connection: &mut Connection, view: &NodeView) {
         if let Some(request) = (connection.requests).pop_front_if(|_| connection.pipe.is_idle()) {
-            let is_filling = self
-                .get_status(view)
-                .is_some_and(|status| status.pending_window_count > 0);
+            let is_filling = self.is_filling(view);
             // The peer waits for an answer, and can ask another node for what this one cannot read.
             let response = self
                 .store
@@ -198,8 +210,20 @@ impl Filler {
                     (self.warning).print(format_args!("cannot read the history: {error}"));
                     Response::Failure
                 });
+            if let Response::Changes { .. } = response {
+                connection.has_reported_idle = !is_filling;
+            }
             (connection.pipe).send_message(&FillMessage::Response(response).encode());
         }
+    }
+
+    /// A peer's own `is_filling` does not count, or two hubs and a post would keep each other's set.
+    fn is_filling(&self, view: &NodeView) -> bool {
+        let mut sources =
+            (self.connections.values()).filter_map(|peer| self.sources.get(&peer.key));
+        self.get_status(view).is_some_and(|status| {
+            status.pending_window_count > 0 || sources.any(|source| source.has_more_changes)
+        })
     }
 
     /// Returns the first window that may still have changed by itself at the index's last update.
@@ -380,7 +404,12 @@ impl Source {
 }
 
 impl Connection {
-    fn receive_frame(&mut self, arrival: Instant, frame: &[u8]) -> Result<(), ProtocolError> {
+    fn receive_frame(
+        &mut self,
+        source: &mut Source,
+        arrival: Instant,
+        frame: &[u8],
+    ) -> Result<(), ProtocolError> {
         for message in self.pipe.receive_frame(arrival, frame)? {
             match FillMessage::decode(&message) {
                 Some(FillMessage::Request(request)) if self.requests.len() < MAX_REQUEST_COUNT => {
@@ -390,6 +419,15 @@ impl Connection {
                     if self.responses.len() < self.awaited.len() =>
                 {
                     self.responses.push_back(response);
+                }
+                Some(FillMessage::Filling) => {
+                    source.is_filling = true;
+                    // The listings that wait here are older.
+                    for response in &mut self.responses {
+                        if let Response::Changes { is_filling, .. } = response {
+                            *is_filling = true;
+                        }
+                    }
                 }
                 _ => return Err(ProtocolError),
             }

@@ -15,7 +15,7 @@ pub(crate) use self::pipe::{MAX_FRAME_BYTES, MAX_WINDOW};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FillStatus {
-    /// There is a peer, and none has listed anything that the node has yet to compare or fetch.
+    /// There is a peer, and none has listed anything that the node has yet to compare or fetch, or is itself filling.
     pub is_complete: bool,
     /// Each is ten seconds of history.
     pub pending_window_count: u64,

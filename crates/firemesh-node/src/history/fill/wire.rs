@@ -18,6 +18,8 @@ pub type Digest = [u8; 16];
 pub enum FillMessage {
     Request(Request),
     Response(Response),
+    /// The sender has a new peer, so the `is_filling` of its last listing no longer holds.
+    Filling,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,7 +36,7 @@ pub enum Response {
         /// Signed messages.
         messages: Vec<ByteBuf>,
         has_more: bool,
-        /// The responder is filling its own history from other peers.
+        /// The responder has yet to list, compare or fetch the history of another peer.
         is_filling: bool,
     },
     Bundles {
