@@ -10,10 +10,6 @@ from conftest import API_PORT, FIREMESH, Fleet, wait_until
 ZONE_COUNT = 128
 
 
-class EarlyAllClearError(AssertionError):
-    pass
-
-
 @pytest.fixture
 def fleet(tmp_path):
     fleet = Fleet(tmp_path, "callsign,kind,role\nBase,crew,command\nCrew,crew,\n")
@@ -33,9 +29,6 @@ def create_feature(index):
     }
 
 
-@pytest.mark.xfail(
-    raises=EarlyAllClearError, strict=True, reason='Known issue "An all-clear before the zones"'
-)
 def test_new_node_gives_no_all_clear_before_it_has_the_zones(fleet):
     def start_node(index):
         radio_config = (
@@ -54,5 +47,4 @@ def test_new_node_gives_no_all_clear_before_it_has_the_zones(fleet):
     crew = start_node(1)
     wait_until(lambda: crew.fetch_json("alerts").get("alerts") == [], timeout_s=120)
     zone_count = len(crew.fetch_json("zones")["features"])
-    if zone_count < ZONE_COUNT:
-        raise EarlyAllClearError(f"the node has {zone_count} of {ZONE_COUNT} zones")
+    assert zone_count == ZONE_COUNT, f"the node has {zone_count} of {ZONE_COUNT} zones"

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use firemesh_types::Monotonic;
 
-use crate::Collection;
 use crate::records::HeldRecord;
+use crate::{Collection, MessageLag};
 
 /// An announcement is unsigned, so it counts only while it is repeated.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -23,6 +23,7 @@ pub struct RecordSpread {
     /// The newest hop key epoch that a neighbour has confirmed.
     confirmed_epoch: u32,
     announced_perimeter: Option<(u32, Monotonic)>,
+    pub message_lag: MessageLag,
 }
 
 impl RecordSpread {

@@ -81,6 +81,10 @@ pub struct ProtocolStatus {
     /// without such an announcement. The alerts report it, so the API's status leaves it out.
     #[serde(skip)]
     pub announced_perimeter_version: Option<u32>,
+    /// True while a neighbour may hold zones, emergencies or duty states that the node lacks. The
+    /// alerts report it too.
+    #[serde(skip)]
+    pub has_missing_messages: bool,
     /// For how long each unit that runs without GNSS time, and has no update, has lacked a position.
     /// The alerts report it too.
     #[serde(skip)]

@@ -11,8 +11,8 @@ const CONTACT_TIMEOUT_MS: u64 = 5000;
 pub(super) const CATCH_UP_MS: u64 = 10_000;
 /// After contact is gained, an own update is confirmed within the deadline, and the status shows it 1 s later.
 const CONFIRMATION_MS: u64 = 4000;
-/// A new perimeter usually follows its announcement within this time.
-const PERIMETER_TRANSFER_MS: u64 = 3000;
+/// A perimeter or a message usually follows its announcement within this time.
+const RECORD_TRANSFER_MS: u64 = 3000;
 
 /// Version 0 is no perimeter.
 #[derive(Clone, Copy)]
@@ -26,11 +26,13 @@ pub(super) struct Coverage {
     own_unit: UnitId,
     slot_ms: u32,
     contact_start_ms: Option<u64>,
-    superseded_start_ms: Option<u64>,
-    /// A neighbour has had a newer perimeter for `PERIMETER_TRANSFER_MS`.
-    pub is_perimeter_overdue: bool,
+    lack_start_ms: Option<u64>,
+    /// A neighbour has had a newer perimeter or further messages for `RECORD_TRANSFER_MS`.
+    pub is_record_overdue: bool,
     /// The protocol has a last position that is not yet among the units. Set it before `update`.
     pub has_withheld_position: bool,
+    /// A neighbour may hold messages that change the alerts. Set it before `update`.
+    pub has_missing_messages: bool,
     /// No other node confirms the own updates. Set it before `update`.
     pub is_unheard: bool,
     pub never_heard_count: usize,
@@ -43,9 +45,10 @@ impl Coverage {
             own_unit,
             slot_ms,
             contact_start_ms: None,
-            superseded_start_ms: None,
-            is_perimeter_overdue: false,
+            lack_start_ms: None,
+            is_record_overdue: false,
             has_withheld_position: false,
+            has_missing_messages: false,
             is_unheard: false,
             never_heard_count: 0,
             incomplete_reason: None,
@@ -76,11 +79,10 @@ impl Coverage {
         let has_contact = peers.clone().next().is_none() || peers.clone().any(is_heard);
         self.contact_start_ms =
             has_contact.then(|| self.contact_start_ms.unwrap_or(time.monotonic_ms));
-        let is_superseded = perimeter.announced > Some(perimeter.held);
-        self.superseded_start_ms =
-            is_superseded.then(|| self.superseded_start_ms.unwrap_or(time.monotonic_ms));
-        self.is_perimeter_overdue = (self.superseded_start_ms)
-            .is_some_and(|start_ms| time.monotonic_ms >= start_ms + PERIMETER_TRANSFER_MS);
+        let lacks_record = perimeter.announced > Some(perimeter.held) || self.has_missing_messages;
+        self.lack_start_ms = lacks_record.then(|| self.lack_start_ms.unwrap_or(time.monotonic_ms));
+        self.is_record_overdue = (self.lack_start_ms)
+            .is_some_and(|start_ms| time.monotonic_ms >= start_ms + RECORD_TRANSFER_MS);
         self.incomplete_reason = match self.contact_start_ms {
             _ if time.gnss_ms.is_none() => Some(IncompleteReason::NoTime),
             None => Some(IncompleteReason::NoContact),
@@ -89,7 +91,7 @@ impl Coverage {
             {
                 Some(IncompleteReason::Unheard)
             }
-            _ if is_superseded || self.is_unheard || self.has_withheld_position => {
+            _ if lacks_record || self.is_unheard || self.has_withheld_position => {
                 Some(IncompleteReason::CatchingUp)
             }
             // A stored perimeter may be superseded, until a neighbour announces its own.
@@ -182,6 +184,30 @@ mod tests {
     }
 
     #[test]
+    fn no_all_clear_is_given_while_messages_are_missing() {
+        let mut coverage = Coverage::new(UnitId(0), 500);
+        for (time_ms, is_missing) in [(0, true), (2 * CATCH_UP_MS, true), (3 * CATCH_UP_MS, false)]
+        {
+            let time = PassTime {
+                monotonic_ms: time_ms,
+                gnss_ms: Some(time_ms as i64),
+            };
+            let perimeter = PerimeterVersions {
+                held: 1,
+                announced: Some(1),
+            };
+            coverage.has_missing_messages = is_missing;
+            coverage.update(&[create_live_unit(UnitId(1), time_ms)], perimeter, time);
+            assert_eq!(
+                coverage.incomplete_reason.is_some(),
+                is_missing,
+                "at {time_ms} ms"
+            );
+            assert_eq!(coverage.is_record_overdue, time_ms == 2 * CATCH_UP_MS);
+        }
+    }
+
+    #[test]
     fn stored_perimeter_gives_no_all_clear_before_it_is_confirmed_or_once_it_is_superseded() {
         let mut coverage = Coverage::new(UnitId(0), 500);
         for (time_ms, announced, is_complete) in [
@@ -204,7 +230,7 @@ mod tests {
             );
             // The peer has sent no position, so it is not checked.
             assert_eq!(coverage.never_heard_count, 1);
-            assert_eq!(coverage.is_perimeter_overdue, time_ms == 60_000);
+            assert_eq!(coverage.is_record_overdue, time_ms == 60_000);
         }
     }
 }

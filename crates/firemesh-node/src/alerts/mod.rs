@@ -150,9 +150,9 @@ impl AlertEvaluator {
         self.lock_state().coverage.incomplete_reason
     }
 
-    /// Returns whether, at the latest pass, a neighbour had held a newer perimeter for seconds.
-    pub(crate) fn is_perimeter_overdue(&self) -> bool {
-        self.lock_state().coverage.is_perimeter_overdue
+    /// Returns whether, at the latest pass, a neighbour had held a newer perimeter or further messages for seconds.
+    pub(crate) fn is_record_overdue(&self) -> bool {
+        self.lock_state().coverage.is_record_overdue
     }
 
     /// Fails if the node holds a perimeter that it cannot read.
@@ -175,6 +175,7 @@ impl EvaluatorState {
         let time = node.read_state(|state| {
             self.coverage.is_unheard = state.status.is_unheard;
             self.coverage.has_withheld_position = state.status.has_withheld_position;
+            self.coverage.has_missing_messages = state.status.has_missing_messages;
             let emergencies = BTreeMap::from_iter(list_open_emergencies(&state.messages));
             let units = state.units.iter().flatten().map(|unit| MonitoredUnit {
                 unit: unit.profile.unit,

@@ -37,7 +37,7 @@ pub enum IncompleteReason {
     /// The node hears others, and none confirms its updates. So they cannot avoid it or raise its alerts.
     Unheard,
     /// The node has just gained contact, and lacks the perimeter or a unit's update. Or a
-    /// neighbour holds a newer perimeter.
+    /// neighbour holds a newer perimeter, or messages that the node lacks.
     CatchingUp,
     UnreadablePerimeter,
 }

@@ -134,7 +134,7 @@ impl AlertListBuilder {
         let own_unit = self.handle.read_state(|state| state.own_unit);
         (report.incomplete_reasons.iter())
             .filter(|&&reason| {
-                reason != IncompleteReason::CatchingUp || self.alerts.is_perimeter_overdue()
+                reason != IncompleteReason::CatchingUp || self.alerts.is_record_overdue()
             })
             .map(|&reason| convert_gap(reason, own_unit))
             .collect()

@@ -79,6 +79,7 @@ impl Reconciler {
             context.time.now,
             summary.get_state(Collection::Perimeter).version,
         );
+        (replica.spread.message_lag).observe_summary(context.time.now, summary, &replica.records);
         (replica.spread.unconfirmed_ids)
             .retain(|_, collection| orderings[*collection as usize].is_ne());
         let certificate_ordering = orderings[Collection::Certificates as usize];
