@@ -17,6 +17,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                 shape,
                 expiry_ms: 0,
                 drawing_tag: None,
+                excluded_keys: Vec::new(),
             };
             MessageBody::Zone(zone.into()).validate().unwrap();
         }

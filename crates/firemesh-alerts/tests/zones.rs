@@ -17,6 +17,7 @@ fn make_zone(number: u8, kind: ZoneKind, shape: ZoneShape) -> Arc<IndexedZone> {
         shape,
         expiry_ms: 0,
         drawing_tag: None,
+        excluded_keys: Vec::new(),
     };
     Arc::new(IndexedZone::new(MessageId([number; 20]), &zone))
 }

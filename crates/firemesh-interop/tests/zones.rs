@@ -263,6 +263,7 @@ fn encoded_zone_reads_back_and_keeps_its_name_as_text() {
             shape: shape.clone(),
             expiry_ms: 1_800_003_600_000,
             drawing_tag: None,
+            excluded_keys: Vec::new(),
         };
         let event = CotStyle::default().encode_zone(
             MessageId::MIN,

@@ -104,7 +104,7 @@ pub struct Message {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShownMessage {
     pub message: Message,
-    /// The present trust in the key. Unless the body is alarming, it was trusted when the node took it.
+    /// The present trust in the key. Unless the body is alarming or withdraws a safety zone, it was trusted when the node took it.
     pub trust: Trust,
 }
 
@@ -264,7 +264,7 @@ impl MessageBody {
                 Err(MessageRefusal::InvalidTraffic)
             }
             Self::Zone(zone) => {
-                check_text("name", &zone.name, MAX_LABEL_BYTES, &[]).and(zone.validate_shape())
+                check_text("name", &zone.name, MAX_LABEL_BYTES, &[]).and(zone.validate())
             }
             _ => (self.get_text()).map_or(Ok(()), |text| {
                 check_text("text", text, MAX_TEXT_BYTES, &['\n', '\t'])

@@ -4,11 +4,12 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Fix, MessageRefusal, PerimeterVertex, UnixMs};
+use crate::{Fix, KeyId, MessageRefusal, PerimeterVertex, UnixMs};
 
 /// With it, the largest zone fits into its own cancellation.
 pub const MAX_ZONE_VERTEX_COUNT: usize = 128;
 pub const MAX_ZONE_RADIUS_M: u16 = 50_000;
+pub const MAX_EXCLUDED_KEY_COUNT: usize = 64;
 
 /// Signatures hold the variant's index, so new variants go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,6 +31,9 @@ pub struct Zone {
     pub expiry_ms: UnixMs,
     /// A hash of the `uid` of the TAK drawing that it comes from, by which an edit finds it.
     pub drawing_tag: Option<u32>,
+    /// Of a safety zone or an escape route: the command keys that its signer knew to be retired or
+    /// marked. The signer's node sets it. A list of `MAX_EXCLUDED_KEY_COUNT` stands for every such key.
+    pub excluded_keys: Vec<KeyId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,7 +125,20 @@ impl ZoneShape {
 }
 
 impl Zone {
-    pub(crate) fn validate_shape(&self) -> Result<(), MessageRefusal> {
+    /// Returns whether a withdrawal by `key` counts although that key is no longer trusted.
+    ///
+    /// It may be from before the key change, and a withdrawn safety zone must not stand. A thief
+    /// can then remove each earlier zone once, and none that is signed after the key change.
+    pub fn is_withdrawable_by_retired_key(&self, key: KeyId) -> bool {
+        !self.kind.is_hazard()
+            && self.excluded_keys.len() < MAX_EXCLUDED_KEY_COUNT
+            && !self.excluded_keys.contains(&key)
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), MessageRefusal> {
+        if self.excluded_keys.len() > MAX_EXCLUDED_KEY_COUNT {
+            return Err(MessageRefusal::InvalidShape("it excludes over 64 keys"));
+        }
         (self.shape.find_defect(self.kind))
             .map_or(Ok(()), |defect| Err(MessageRefusal::InvalidShape(defect)))
     }

@@ -104,6 +104,7 @@ impl ZoneRequest {
             shape: self.geometry.to_shape(self.kind, self.radius_m)?,
             expiry_ms: now_ms + i64::from(lifetime_s) * 1000,
             drawing_tag: None,
+            excluded_keys: Vec::new(),
         })
     }
 }

@@ -484,6 +484,7 @@ fn zones_and_their_withdrawals_outlast_a_rotation_and_return_to_an_empty_disk() 
             },
             expiry_ms: mesh.get_unix_ms() + 3_600_000,
             drawing_tag: None,
+            excluded_keys: Vec::new(),
         };
         (mesh.send_message(COMMAND_INDEX, MessageBody::Zone(zone.into()))).unwrap()
     });

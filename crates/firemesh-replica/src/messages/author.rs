@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use firemesh_log::{Identity, MessageStamp, RunReceipt, SignedMessage};
 use firemesh_types::{
-    KeyId, Message, MessageBody, MessageId, MessageRefusal, Monotonic, ReceiptState, Trust, UnitId,
-    UnixMs,
+    KeyId, MAX_EXCLUDED_KEY_COUNT, Message, MessageBody, MessageId, MessageRefusal, Monotonic,
+    ReceiptState, Trust, UnitId, UnixMs,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -329,7 +329,8 @@ impl MessageAuthor {
             let target = (body.get_target().and_then(|id| store.get_entry(id)))
                 .filter(|_| class == Class::Cancellation)
                 .map(|entry| &entry.signed);
-            let signed = SignedMessage::sign(signatory.identity, stamp, body.clone(), target)?;
+            let signed_body = exclude_retired_keys(signatory, body.clone());
+            let signed = SignedMessage::sign(signatory.identity, stamp, signed_body, target)?;
             check_references(store, signatory, body)?;
             let count = class_counts.entry(class).or_default();
             *count += 1;
@@ -387,6 +388,24 @@ fn list_next_serials(store: &MessageStore, key: KeyId) -> BTreeMap<(Class, Optio
         }
     }
     serials
+}
+
+/// Lists in a safety zone or an escape route the keys that must be unable to withdraw it.
+fn exclude_retired_keys(signatory: Signatory, mut body: MessageBody) -> MessageBody {
+    if let MessageBody::Zone(zone) = &mut body
+        && !zone.kind.is_hazard()
+    {
+        let (context, own_unit) = (signatory.context, signatory.get_key().unit);
+        // A unit withdraws its own zone under any of its keys.
+        let keys = (context.directory.iter_certificates())
+            .filter(|certificate| {
+                certificate.has_command_role() || certificate.key.unit == own_unit
+            })
+            .map(|certificate| certificate.key)
+            .filter(|key| context.directory.get_known_trust(*key) != Trust::Trusted);
+        zone.excluded_keys = keys.take(MAX_EXCLUDED_KEY_COUNT).collect();
+    }
+    body
 }
 
 /// Refuses a body that names a unit or a message which the node does not know.

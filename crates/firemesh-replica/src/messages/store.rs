@@ -123,6 +123,17 @@ impl Entry {
         self.trust == Trust::Trusted
     }
 
+    /// Returns whether nodes take it and pass it on. Under a retired or marked key, that is only what
+    /// errs on the safe side.
+    fn is_admissible(&self) -> bool {
+        let Message { key, body, .. } = self.get_message();
+        let zone =
+            (self.signed.get_attachment()).and_then(|zone| zone.get_message().body.get_zone());
+        self.is_trusted()
+            || body.is_alarming()
+            || zone.is_some_and(|zone| zone.is_withdrawable_by_retired_key(*key))
+    }
+
     pub fn get_class(&self) -> Class {
         self.get_group().1
     }
@@ -135,9 +146,13 @@ impl Entry {
         get_rank(self.get_message())
     }
 
-    /// Of answers that say the same, the earliest under a trusted key stays.
-    fn get_precedence(&self) -> (bool, Reverse<Rank>) {
-        (self.is_trusted(), Reverse(self.get_rank()))
+    /// Of answers that say the same, the earliest under a trusted key stays, or else one that others take.
+    fn get_precedence(&self) -> (bool, bool, Reverse<Rank>) {
+        (
+            self.is_trusted(),
+            self.is_admissible(),
+            Reverse(self.get_rank()),
+        )
     }
 
     fn get_answer_index(&self) -> Option<(MessageId, UnitId, MessageId)> {
@@ -147,7 +162,7 @@ impl Entry {
 }
 
 impl MessageStore {
-    /// Returns whether the message is new and now held. Of a retired or marked key only an alarming one
+    /// Returns whether the message is new and now held. Of a retired or marked key only an admissible one
     /// is taken, and of any key no more than its rate allows.
     /// `sender` is the neighbour that has signed the frame, if any.
     pub fn merge_message(
@@ -163,7 +178,7 @@ impl MessageStore {
         let new_target = (entry.signed.get_attachment())
             .filter(|target| !self.entries.contains_key(&target.get_message().id))
             .map(|target| create_entry(context, target.clone(), Origin::Mesh));
-        (entry.get_message().body.is_alarming() || entry.is_trusted())
+        entry.is_admissible()
             && (new_target.iter().chain([&entry])).all(|entry| {
                 let quota = context.get_quota(entry.get_message().key, entry.get_class());
                 !self.is_charged(entry)
@@ -487,18 +502,15 @@ impl MessageStore {
         }
     }
 
-    /// An emergency or zone travels inside its cancellation, while the canceller's key is trusted.
+    /// An emergency or zone travels inside its cancellation, while other nodes take that.
     fn update_sharing(&mut self, id: MessageId) {
         let is_carried = (self.iter_answers(id, None))
-            .any(|entry| entry.get_class() == Class::Cancellation && entry.is_trusted());
+            .any(|entry| entry.get_class() == Class::Cancellation && entry.is_admissible());
         let Some(entry) = self.entries.get_mut(&id) else {
             return;
         };
+        let is_shared = !is_carried && !entry.is_withheld && entry.is_admissible();
         let body = &entry.signed.get_message().body;
-        let is_shared = match body {
-            _ if is_carried || entry.is_withheld => false,
-            _ => entry.is_trusted() || body.is_alarming(),
-        };
         let bytes = entry.signed.get_bytes().clone();
         match (
             std::mem::replace(&mut entry.is_shared, is_shared),

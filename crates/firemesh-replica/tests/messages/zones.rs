@@ -2,13 +2,17 @@
 
 use firemesh_log::MAX_MESSAGE_BYTES;
 use firemesh_types::{
-    MAX_LABEL_BYTES, MAX_ZONE_VERTEX_COUNT, MessageRefusal, PerimeterVertex, Zone, ZoneKind,
-    ZoneShape,
+    KeyId, MAX_EXCLUDED_KEY_COUNT, MAX_LABEL_BYTES, MAX_ZONE_VERTEX_COUNT, MessageRefusal,
+    PerimeterVertex, Zone, ZoneKind, ZoneShape,
 };
 
 use super::*;
 
 const CREW_QUOTA: i64 = 16;
+const LARGEST_KEY: KeyId = KeyId {
+    unit: UnitId(u16::MAX),
+    epoch: u16::MAX,
+};
 
 fn create_zone(kind: ZoneKind, lifetime_s: i64) -> MessageBody {
     MessageBody::Zone(Box::new(Zone {
@@ -20,6 +24,7 @@ fn create_zone(kind: ZoneKind, lifetime_s: i64) -> MessageBody {
         },
         expiry_ms: NOW_MS + lifetime_s * 1000,
         drawing_tag: None,
+        excluded_keys: Vec::new(),
     }))
 }
 
@@ -151,6 +156,7 @@ fn largest_zone_fits_into_its_withdrawal() {
         shape: ZoneShape::Polygon(vertices.collect()),
         expiry_ms: UnixMs::MAX,
         drawing_tag: Some(u32::MAX),
+        excluded_keys: vec![LARGEST_KEY; MAX_EXCLUDED_KEY_COUNT],
     };
     let zone = fleet.sign(COMMAND, u64::MAX, MessageBody::Zone(zone.into()));
     let withdrawal = fleet.cancel(COMMAND, &zone);
@@ -178,9 +184,7 @@ fn withdrawal_by_a_revoked_key_lapses_only_for_a_hazard() {
     }
 }
 
-/// Known issue "A withdrawn safety zone can stand".
 #[test]
-#[should_panic(expected = "the withdrawal has not reached the node that was away")]
 fn withdrawal_by_a_revoked_key_reaches_a_node_that_holds_its_safety_zone() {
     let mut fleet = Fleet::enroll();
     let zone = fleet.sign(COMMAND, 0, create_zone(ZoneKind::SafetyZone, 1000));
@@ -196,4 +200,70 @@ fn withdrawal_by_a_revoked_key_reaches_a_node_that_holds_its_safety_zone() {
         (witness.list_shared().iter()).any(|bytes| absent.merge_bytes(bytes)),
         "the withdrawal has not reached the node that was away"
     );
+}
+
+#[test]
+fn withdrawal_by_a_revoked_key_travels_in_place_of_its_safety_zone_in_any_order() {
+    let mut fleet = Fleet::enroll();
+    let zone = fleet.sign(COMMAND, 0, create_zone(ZoneKind::EscapeRoute, 1000));
+    let withdrawal = fleet.cancel(1, &zone);
+    let mut witness = fleet.start_node();
+    witness.merge(&withdrawal);
+    fleet.revoke(1);
+    witness.directory = fleet.load_directory();
+    witness.refresh();
+    witness.assert_shares(&[&withdrawal]);
+    for messages in [[&zone, &withdrawal], [&withdrawal, &zone]] {
+        let mut node = fleet.start_node();
+        node.merge_slowly(messages);
+        node.assert_shares(&[&withdrawal]);
+    }
+}
+
+#[test]
+fn revoked_key_withdraws_neither_a_hazard_nor_a_safety_zone_from_after_its_revocation() {
+    let mut fleet = Fleet::enroll();
+    let hazard = fleet.sign(COMMAND, 0, create_zone(ZoneKind::DropZone, 1000));
+    fleet.revoke(1);
+    let mut node = fleet.start_node();
+    let signatory = Signatory {
+        context: MessageContext {
+            directory: &node.directory,
+            now: node.now,
+            time_ms: node.time_ms,
+        },
+        identity: &fleet.identities[COMMAND],
+        wall_clock_ms: 0,
+    };
+    let bodies = [create_zone(ZoneKind::SafetyZone, 1000)];
+    (MessageAuthor::new([0; 32]).sign_bodies(&mut node.store, signatory, &bodies)).unwrap();
+    let bytes = node.list_shared().pop_first().unwrap();
+    let zone = SignedMessage::verify(&bytes, &|key| node.directory.get_certificate(key)).unwrap();
+    node.merge(&hazard);
+    for target in [&zone, &hazard] {
+        assert!(!node.merge(&fleet.cancel(1, target)));
+    }
+    node.assert_shares(&[&zone, &hazard]);
+}
+
+#[test]
+fn full_list_of_excluded_keys_excludes_every_retired_key() {
+    let mut fleet = Fleet::enroll();
+    fleet.revoke(1);
+    for (key_count, is_taken) in [
+        (MAX_EXCLUDED_KEY_COUNT - 1, true),
+        (MAX_EXCLUDED_KEY_COUNT, false),
+    ] {
+        let mut zone = create_zone(ZoneKind::SafetyZone, 1000)
+            .get_zone()
+            .unwrap()
+            .clone();
+        zone.excluded_keys = vec![LARGEST_KEY; key_count];
+        let withdrawal = fleet.cancel(1, &fleet.sign(COMMAND, 0, MessageBody::Zone(zone.into())));
+        assert_eq!(
+            fleet.start_node().merge(&withdrawal),
+            is_taken,
+            "{key_count} keys"
+        );
+    }
 }

@@ -119,6 +119,7 @@ pub(super) fn convert_drawing(
         shape: drawing.to_shape(kind).map_err(|error| error.to_string())?,
         expiry_ms: now_ms + lifetime_ms,
         drawing_tag,
+        excluded_keys: Vec::new(),
     };
     // ATAK can send a drawing again every minute, which must neither use the quota nor undo a withdrawal.
     match current[..] {
