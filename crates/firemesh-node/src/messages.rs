@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use firemesh_alerts::IndexedZone;
 use firemesh_types::{
-    DutyState, MessageBody, MessageId, ReceiptState, ShownMessage, Trust, UnitId, Zone,
+    DutyState, Message, MessageBody, MessageId, ReceiptState, ShownMessage, Trust, UnitId, Zone,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +36,7 @@ struct Contents {
     /// With the unit that signed each.
     topics: BTreeSet<(Topic, UnitId, MessageId)>,
     zone_indexes: BTreeMap<MessageId, Arc<IndexedZone>>,
+    void_zones: BTreeMap<MessageId, Arc<Zone>>,
 }
 
 impl Topic {
@@ -62,13 +63,20 @@ impl MessageBoard {
         contents.topics.insert(get_index(shown));
         if let Some(zone) = shown.message.body.get_zone() {
             let index = IndexedZone::new(shown.message.id, zone);
+            contents.void_zones.remove(&index.id);
             contents.zone_indexes.insert(index.id, Arc::new(index));
         }
         (contents.messages).insert(shown.message.id, Arc::new(shown.clone()));
     }
 
+    pub fn insert_void_zone(&mut self, message: &Message) {
+        let zone = message.body.get_zone().cloned().map(Arc::new);
+        (self.edit_contents().void_zones).extend(zone.map(|zone| (message.id, zone)));
+    }
+
     pub fn remove_message(&mut self, id: MessageId) {
         let contents = self.edit_contents();
+        contents.void_zones.remove(&id);
         if let Some(shown) = contents.messages.remove(&id) {
             contents.topics.remove(&get_index(&shown));
             contents.zone_indexes.remove(&id);
@@ -122,6 +130,11 @@ impl MessageBoard {
     pub fn iter_zones(&self) -> impl Iterator<Item = (&ShownMessage, &Zone)> {
         (self.iter_topic(Topic::Zones, None))
             .filter_map(|shown| Some((shown, shown.message.body.get_zone()?)))
+    }
+
+    /// Returns the unexpired safety zones and escape routes that have ended with the trust in their keys.
+    pub fn get_void_zones(&self) -> &BTreeMap<MessageId, Arc<Zone>> {
+        &self.contents.void_zones
     }
 
     pub fn get_zone(&self, id: MessageId) -> Option<&Zone> {

@@ -295,6 +295,7 @@ impl NodeState {
                 _ => self.messages.insert_message(shown),
             },
             FeedEvent::MessageRemoved(id) => self.messages.remove_message(*id),
+            FeedEvent::ZoneVoided(message) => self.messages.insert_void_zone(message),
             FeedEvent::HealthReported(report) => {
                 (self.health_reports).insert(report.key.unit, report.clone().into());
             }

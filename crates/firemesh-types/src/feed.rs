@@ -70,4 +70,7 @@ pub enum FeedEvent {
     AgeOffsetSet { unit: UnitId, offset_ms: u64 },
     /// This report replaces that of its unit.
     HealthReported(Box<HealthReport>),
+    /// The node may have shown this zone, in any boot, before its key was revoked or marked. A
+    /// `MessageRemoved` follows at its expiry.
+    ZoneVoided(Box<Message>),
 }

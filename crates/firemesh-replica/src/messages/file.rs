@@ -56,7 +56,7 @@ impl MessageFile {
 
 /// Urgent messages come first, so that damage further on spares them.
 pub(crate) fn encode_messages(store: &MessageStore) -> Vec<u8> {
-    let mut entries = Vec::from_iter(store.iter_entries());
+    let mut entries = Vec::from_iter(store.iter_entries().chain(store.iter_void_zones()));
     entries.retain(|entry| !entry.get_message().body.is_transient());
     entries.sort_by_key(|entry| entry.get_class());
     entries.into_iter().fold(HEADER.to_vec(), |file, entry| {

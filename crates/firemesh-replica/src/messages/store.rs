@@ -52,6 +52,8 @@ pub enum MessageChange {
     Shown(ShownMessage, Arc<[u8]>),
     /// A transient message has none, because its reader knows its age.
     Removed(MessageId),
+    /// A safety zone or an escape route has ended with the trust in its key.
+    Voided(Message),
     Shared {
         bytes: Arc<[u8]>,
         origin: Origin,
@@ -61,6 +63,7 @@ pub enum MessageChange {
     Unshared(Arc<[u8]>),
 }
 
+#[derive(Clone)]
 pub(super) struct Entry {
     pub signed: SignedMessage,
     pub origin: Origin,
@@ -83,6 +86,8 @@ pub struct MessageStore {
     groups: BTreeMap<Group, BTreeSet<Rank>>,
     /// The target, unit and id of each cancellation, receipt and tally.
     answers: BTreeSet<(MessageId, UnitId, MessageId)>,
+    /// Neither shown nor shared. They stay until their expiry, because a TAK client may still show them.
+    void_zones: BTreeMap<MessageId, Entry>,
     rate_limiter: RateLimiter,
     changes: Vec<MessageChange>,
 }
@@ -205,6 +210,12 @@ impl MessageStore {
         self.insert_entry(context, entry)
     }
 
+    /// As `add_message`, for one from the node's file.
+    pub fn load_message(&mut self, context: MessageContext, signed: SignedMessage, origin: Origin) {
+        self.keep_void_zone(create_entry(context, signed.clone(), origin));
+        self.add_message(context, signed, origin);
+    }
+
     /// Applies changes of trust, and drops what has expired.
     pub fn refresh_messages(&mut self, context: MessageContext) {
         self.rate_limiter.remove_refilled(context.now);
@@ -229,11 +240,16 @@ impl MessageStore {
                 || is_void(entry)
                 || is_lapsed(context, entry)
             {
+                let entry = entry.clone();
                 self.remove_entry(id);
+                self.keep_void_zone(entry);
             } else {
                 self.publish_entry(id);
             }
         }
+        let expired =
+            (self.void_zones).extract_if(.., |_, zone| context.is_expired(zone.get_message()));
+        (self.changes).extend(expired.map(|(id, _)| MessageChange::Removed(id)));
     }
 
     pub fn take_changes(&mut self) -> Vec<MessageChange> {
@@ -270,6 +286,10 @@ impl MessageStore {
 
     pub(super) fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
         self.entries.values()
+    }
+
+    pub(super) fn iter_void_zones(&self) -> impl Iterator<Item = &Entry> {
+        self.void_zones.values()
     }
 
     /// Returns the cancellations, receipts and tallies of `target`: those of `unit`, or else all.
@@ -388,6 +408,15 @@ impl MessageStore {
         }
     }
 
+    /// Ignores any other entry.
+    fn keep_void_zone(&mut self, entry: Entry) {
+        let message = entry.get_message();
+        if is_void(&entry) && message.body.get_zone().is_some() {
+            self.changes.push(MessageChange::Voided(message.clone()));
+            self.void_zones.insert(message.id, entry);
+        }
+    }
+
     fn insert_entry(&mut self, context: MessageContext, entry: Entry) -> bool {
         let (group @ (key, class, _), id) = (entry.get_group(), entry.get_message().id);
         let quota = context.get_quota(key, class);
@@ -415,6 +444,8 @@ impl MessageStore {
             (self.rate_limiter).charge_message(context.now, key, class, quota);
         }
         self.take_entry(id);
+        // A successor key has signed it again.
+        self.void_zones.remove(&id);
         self.answers.extend(entry.get_answer_index());
         let ranks = self.groups.entry(group).or_default();
         ranks.insert(entry.get_rank());

@@ -116,7 +116,7 @@ impl Replica {
         let resolve = |key| self.directory.get_certificate(key);
         for (origin, bytes) in decode_messages(file) {
             if let Ok(signed) = SignedMessage::verify(bytes, &resolve) {
-                self.messages.store.add_message(context, signed, origin);
+                self.messages.store.load_message(context, signed, origin);
             }
         }
         (self.messages.author).resume_emergencies(&self.messages.store);
@@ -180,6 +180,9 @@ impl Replica {
                 MessageChange::Removed(id) => {
                     file.schedule_store(now, false);
                     outputs.push(Output::Feed(FeedEvent::MessageRemoved(id)));
+                }
+                MessageChange::Voided(message) => {
+                    outputs.push(Output::Feed(FeedEvent::ZoneVoided(Box::new(message))));
                 }
                 MessageChange::Shared {
                     bytes,

@@ -267,3 +267,29 @@ fn full_list_of_excluded_keys_excludes_every_retired_key() {
         );
     }
 }
+
+#[test]
+fn void_zone_is_reported_until_its_expiry_and_only_if_the_node_has_held_it() {
+    let mut fleet = Fleet::enroll();
+    let [held, late] =
+        [0, 1].map(|serial| fleet.sign(COMMAND, serial, create_zone(ZoneKind::SafetyZone, 1000)));
+    let mut node = fleet.start_node();
+    node.merge(&held);
+    node.store.take_changes();
+    fleet.revoke(COMMAND);
+    node.directory = fleet.load_directory();
+    node.merge_slowly([&late, &fleet.cancel(1, &late)]);
+    node.refresh();
+    let changes = node.store.take_changes();
+    assert!(
+        matches!(&changes[..], [MessageChange::Unshared(_), MessageChange::Removed(_), MessageChange::Voided(zone)] if zone.id == get_id(&held)),
+        "{changes:?}"
+    );
+    node.time_ms = Some(NOW_MS + 1_000_000);
+    node.refresh();
+    let changes = node.store.take_changes();
+    assert!(
+        matches!(changes[..], [MessageChange::Removed(id)] if id == get_id(&held)),
+        "{changes:?}"
+    );
+}

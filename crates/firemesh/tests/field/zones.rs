@@ -232,3 +232,39 @@ fn node_with_an_outvoted_time_confirms_no_zone() {
     assert!(run_command(&fleet, add, &base, 2).contains("time differs"));
     run_command(&fleet, add, &alpha, 0);
 }
+
+#[test]
+fn tak_client_that_missed_a_revocation_gets_the_deletion_also_after_restarts() {
+    let (fleet, receiver) = (
+        Fleet::enroll_units(UNIT_LIST),
+        Receiver::start_stationary(6.0),
+    );
+    let base = fleet.start_node(BASE_DIRECTORY, &receiver);
+    let mut charlie = fleet.start_node(CHARLIE_DIRECTORY, &receiver);
+    charlie.wait_until_live("Base");
+    run_command(
+        &fleet,
+        "zone add safety_zone --name Meadow --point 44.1,-121.3",
+        &base,
+        0,
+    );
+    let uid =
+        (CotClient::connect(&charlie).read_event_with("Safety zone Meadow")).get_attribute("uid");
+    let message_path = fleet.get_path(CHARLIE_DIRECTORY).join("state/messages");
+    wait_until("the zone is stored", STARTUP_TIMEOUT, || {
+        message_path.exists().then_some(())
+    });
+    drop(base);
+    fleet.run_command("authority revoke authority Base --output change");
+    charlie.submit_records(&fleet.get_path("change/records.bin"));
+    for boot_index in 0..3 {
+        if boot_index > 0 {
+            drop(charlie);
+            charlie = fleet.start_node(CHARLIE_DIRECTORY, &receiver);
+        }
+        wait_for_zones(&charlie, &[]);
+        CotClient::connect(&charlie).read_event_with(&format!("{uid}-delete"));
+        // The node confirms it once it has replaced the file of its messages.
+        run_command(&fleet, "text Water", &charlie, 0);
+    }
+}

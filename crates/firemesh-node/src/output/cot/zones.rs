@@ -38,7 +38,7 @@ impl ZoneStream {
         }
     }
 
-    /// Call it about once a second. The node holds a withdrawn zone until its expiry, so a client
+    /// Call it about once a second. The node holds a withdrawn or void zone until its expiry, so a client
     /// that connects later deletes it too.
     pub fn look_up_zones(&mut self, source: &EventSource) {
         if !self.due_ids.is_empty() {
@@ -47,8 +47,10 @@ impl ZoneStream {
         let board = source.handle.get_message_board();
         let [first_interval, max_interval] = REPEAT_INTERVALS;
         (self.sent_zones).retain(|_, sent| sent.is_held || sent.interval < max_interval);
-        for (shown, zone) in board.iter_zones() {
-            (self.sent_zones.entry(shown.message.id)).or_insert(SentZone {
+        let void_zones = board.get_void_zones();
+        let zones = (board.iter_zones()).map(|(shown, zone)| (shown.message.id, zone));
+        for (id, zone) in zones.chain(void_zones.iter().map(|(id, zone)| (*id, &**zone))) {
+            (self.sent_zones.entry(id)).or_insert(SentZone {
                 trust: None,
                 is_held: false,
                 event_type: CotDrawing::get_event_type(&zone.shape),
@@ -59,7 +61,8 @@ impl ZoneStream {
         for (&id, sent) in &mut self.sent_zones {
             let shown = board.get_message(id);
             let in_effect = shown.filter(|_| board.get_cancellation(id).is_none());
-            let state = (in_effect.map(|shown| shown.trust), shown.is_some());
+            let is_held = shown.is_some() || void_zones.contains_key(&id);
+            let state = (in_effect.map(|shown| shown.trust), is_held);
             sent.interval = match state != (sent.trust, sent.is_held) {
                 true => first_interval,
                 false if sent.sent_at.elapsed() >= sent.interval => {
