@@ -32,6 +32,9 @@ With the live bundles of 1,200 units on the link, in the model in `fill/pipe.rs`
 
 **Wrong guess.** The first design took a late acknowledgement for a queue. But the thread that acknowledges also waits for verification, so a hub with several gateways would have slowed them all. An acknowledgement now says how long it was held.
 
+**Complete too early.** A post's status read complete for 4.4 s while its hub had yet to fetch 36 positions. The hub reported that it was filling only once it had listed the gateway, and only in the post's next listing.
+It now reports so from the connection on, and tells its other peers at once, with one byte. It does not pass on its peers' reports: two hubs and a post form a cycle, which would never end.
+
 ## The export
 
 The units' signatures cannot show a removal, and anyone can repair a checksum. So the exporter signs the whole file. It copies the segments as they are, which keeps those of version 1 and the marks of a corrected time.

@@ -25,7 +25,7 @@ Refusing every crossing of edges would lose a spot fire that was walked around w
 
 ## Open
 
-The README lists these.
+All but the last were fixed later: [the withdrawal](withdrawal-under-a-retired-key.md), [the all-clear](all-clear-before-the-zones.md), [the row](incident-record.md#filling).
 
 - **A withdrawal by a key that is then revoked** reaches no node that was away. After 40 s the zone's signer and a new node showed the safety zone, and the two others did not.
   Taking such withdrawals would let a thief with a hop key remove every safety zone, again and again. A revocation has no time that could bound them.
@@ -35,7 +35,7 @@ The README lists these.
 - **A zone under a wrong time** that nobody disputes: a lone node that started 2 h ahead signed a drop zone of 1 h, which the mesh then held for 3 h.
 
 Not changed: a second import brings back a withdrawn zone, which the manual now says. A feature without a geometry gets no warning.
-95abf6d opens a state directory that this version has used, because both have one version number.
+95abf6d opens a state directory that this version has used, because both have one version number. That was [fixed later](rollback-opened-newer-state.md) too.
 
 ## What held
 

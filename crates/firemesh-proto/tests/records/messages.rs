@@ -471,23 +471,83 @@ fn emergency_crosses_several_hops_while_no_node_has_gnss_time() {
     assert!(mesh.run_until(15, |nodes| is_shown(&nodes[3], id)));
 }
 
+/// Sends a zone that lasts an hour by the time of its node.
+fn send_zone(mesh: &mut Mesh, kind: ZoneKind, radius_m: u16) -> MessageId {
+    let zone = Zone {
+        kind,
+        name: String::new(),
+        shape: ZoneShape::Circle {
+            center: PerimeterVertex::default(),
+            radius_m,
+        },
+        expiry_ms: mesh.get_unix_ms() + mesh.nodes[COMMAND_INDEX].gnss_error_ms + 3_600_000,
+        drawing_tag: None,
+        excluded_keys: Vec::new(),
+    };
+    (mesh.send_message(COMMAND_INDEX, MessageBody::Zone(zone.into()))).unwrap()
+}
+
+/// The known issue "A zone under a wrong time".
+#[test]
+#[should_panic(expected = "the zone has expired unseen")]
+fn zone_of_a_lone_node_under_a_past_time_arrives_at_the_heal() {
+    let mut mesh = start_mesh();
+    let node = &mut mesh.nodes[COMMAND_INDEX];
+    (node.partition, node.gnss_error_ms, node.wall_clock_error_ms) = (1, -7_200_000, -7_200_000);
+    restart_with_empty_disk(&mut mesh, COMMAND_INDEX);
+    mesh.run_for(10);
+    let zone = send_zone(&mut mesh, ZoneKind::DropZone, 100);
+    let node = &mut mesh.nodes[COMMAND_INDEX];
+    (node.partition, node.gnss_error_ms) = (0, 0);
+    let is_delivered = mesh.run_until(60, |nodes| is_shown(&nodes[CREW_INDEX], zone));
+    assert!(is_delivered, "the zone has expired unseen");
+}
+
+#[test]
+fn node_with_an_empty_disk_reports_missing_messages_until_it_has_every_zone() {
+    let mut mesh = start_mesh();
+    let zones =
+        Vec::from_iter((1..=60).map(|radius_m| send_zone(&mut mesh, ZoneKind::DropZone, radius_m)));
+    let has_zones = |node: &Node| zones.iter().all(|zone| is_shown(node, *zone));
+    wait_for_all(&mut mesh, 30, has_zones);
+    restart_with_empty_disk(&mut mesh, CREW_INDEX);
+    let mut checked_count = 0;
+    for _ in 0..3000 {
+        mesh.run_step();
+        let status = mesh.get_status(CREW_INDEX);
+        // Without a digest, the alerts wait for one.
+        if status.announced_perimeter_version.is_some() && !has_zones(&mesh.nodes[CREW_INDEX]) {
+            assert!(status.has_missing_messages);
+            checked_count += 1;
+        }
+    }
+    assert!(checked_count > 0 && has_zones(&mesh.nodes[CREW_INDEX]));
+    assert!((0..5).all(|index| !mesh.get_status(index).has_missing_messages));
+}
+
+#[test]
+fn node_that_was_away_learns_of_a_safety_zones_withdrawal_whose_key_is_replaced() {
+    let mut mesh = start_mesh();
+    let zone = send_zone(&mut mesh, ZoneKind::SafetyZone, 100);
+    wait_for_all(&mut mesh, 10, |node| is_open(node, zone));
+    mesh.nodes[CREW_INDEX].partition = 1;
+    cancel(&mut mesh, COMMAND_INDEX, zone).unwrap();
+    assert!(mesh.run_until(10, |nodes| is_cancelled(&nodes[1], zone)));
+    mesh.kill_node(COMMAND_INDEX);
+    let rotation = mesh.rotate_key(COMMAND_INDEX);
+    for index in [1, CREW_INDEX] {
+        mesh.submit_records(index, std::slice::from_ref(&rotation));
+    }
+    mesh.run_for(40);
+    mesh.nodes[CREW_INDEX].partition = 0;
+    wait_for_all(&mut mesh, 20, |node| is_cancelled(node, zone));
+}
+
 #[test]
 fn zones_and_their_withdrawals_outlast_a_rotation_and_return_to_an_empty_disk() {
     let mut mesh = start_mesh();
-    let [kept, withdrawn] = [100, 200].map(|radius_m| {
-        let zone = Zone {
-            kind: ZoneKind::SafetyZone,
-            name: String::new(),
-            shape: ZoneShape::Circle {
-                center: PerimeterVertex::default(),
-                radius_m,
-            },
-            expiry_ms: mesh.get_unix_ms() + 3_600_000,
-            drawing_tag: None,
-            excluded_keys: Vec::new(),
-        };
-        (mesh.send_message(COMMAND_INDEX, MessageBody::Zone(zone.into()))).unwrap()
-    });
+    let [kept, withdrawn] =
+        [100, 200].map(|radius_m| send_zone(&mut mesh, ZoneKind::SafetyZone, radius_m));
     cancel(&mut mesh, COMMAND_INDEX, withdrawn).unwrap();
     wait_for_all(&mut mesh, 10, |node| {
         is_open(node, kept) && is_cancelled(node, withdrawn)

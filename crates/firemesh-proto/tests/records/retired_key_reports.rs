@@ -81,6 +81,65 @@ fn group_that_was_away_gets_the_last_position_of_a_retired_unit_over_a_lossy_cha
     }
 }
 
+/// The known issue "A retired unit's outdated position".
+#[test]
+#[should_panic(expected = "the position is outdated")]
+fn node_that_was_away_gets_the_last_position_of_a_unit_whose_new_key_has_no_fix() {
+    let mut mesh = Mesh::start(3);
+    mesh.nodes[2].partition = 1;
+    mesh.run_for(10);
+    mesh.nodes[0].has_fix = false;
+    mesh.run_for(2);
+    mesh.kill_node(0);
+    mesh.run_for(6);
+    let seed = mesh.make_seed();
+    let identity = mesh.authority.rotate(UnitId(0), 0, &seed).unwrap();
+    mesh.submit_records(1, &[Record::Certificate(identity.certificate.clone())]);
+    mesh.nodes[0].identity = Arc::new(identity);
+    mesh.start_node(0);
+    mesh.run_for(20);
+    assert!(mesh.nodes[0].has_event(|event| matches!(event, FeedEvent::Made { .. })));
+    mesh.nodes[2].partition = 0;
+    let is_fetched = mesh.run_until(40, has_same_last_fix);
+    assert!(is_fetched, "the position is outdated");
+}
+
+/// The known issue "A retired unit's outdated position".
+#[test]
+#[should_panic(expected = "the position is outdated")]
+fn node_that_was_away_gets_a_retired_units_last_position_of_a_corrected_time() {
+    let mut mesh = Mesh::start(3);
+    let set_time_error = |mesh: &mut Mesh, error_ms| {
+        (mesh.nodes.iter_mut()).for_each(|node| node.gnss_error_ms = error_ms);
+        mesh.run_for(60);
+    };
+    set_time_error(&mut mesh, 600_000);
+    let records = retire_unit_during_partition(&mut mesh, 2, false);
+    set_time_error(&mut mesh, 0);
+    assert!(mesh.nodes[1].has_event(|event| matches!(event, FeedEvent::AgeOffsetSet { .. })));
+    mesh.submit_records(1, &records);
+    mesh.run_for(5);
+    mesh.nodes[2].partition = 0;
+    let is_fetched = mesh.run_until(40, has_same_last_fix);
+    assert!(is_fetched, "the position is outdated");
+}
+
+/// Compares the latest fix of unit 0 in the entries and reports of nodes 1 and 2.
+fn has_same_last_fix(nodes: &[Node]) -> bool {
+    let [stayed, returned] = [1, 2].map(|index| {
+        let entries = nodes[index].feed.iter().filter_map(|event| match event {
+            FeedEvent::Shown(entry) | FeedEvent::RetiredKeyReport(entry) => Some(entry),
+            _ => None,
+        });
+        let entries = entries.filter(|entry| entry.key.unit == UnitId(0));
+        (entries
+            .filter_map(|entry| Some(entry.report.fix?.time_ms))
+            .max())
+        .unwrap()
+    });
+    stayed == returned
+}
+
 /// Starts node 2, which was off while unit 0 moved and was retired.
 fn start_node_after_retirement(is_rotation: bool, has_new_roster: bool) -> Mesh {
     let mut mesh = Mesh::start(3);

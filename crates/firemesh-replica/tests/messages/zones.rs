@@ -205,7 +205,7 @@ fn withdrawal_by_a_revoked_key_reaches_a_node_that_holds_its_safety_zone() {
 #[test]
 fn withdrawal_by_a_revoked_key_travels_in_place_of_its_safety_zone_in_any_order() {
     let mut fleet = Fleet::enroll();
-    let zone = fleet.sign(COMMAND, 0, create_zone(ZoneKind::EscapeRoute, 1000));
+    let zone = fleet.sign(COMMAND, 0, create_zone(ZoneKind::SafetyZone, 1000));
     let withdrawal = fleet.cancel(1, &zone);
     let mut witness = fleet.start_node();
     witness.merge(&withdrawal);
