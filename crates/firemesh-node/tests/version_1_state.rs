@@ -1,9 +1,11 @@
-//! State directories of format version 1, which every later release must open. Their keys protect nothing.
+//! State directories of format version 1 and later, which every later release must open. Their keys protect nothing.
 //!
 //! - `v1`: node 0 after a 28 s run of six units, in which unit 4 equivocated and unit 5 was killed.
 //! - `v1-silent` and `v1-conflict`: the first 36 s and 29 s of the two scenarios in `archive/tests/upgrade.rs`.
 //! - `95abf6d-shifted`, of version 2: node 0 of three, whose receivers were 600 s ahead until unit 2 had fallen silent.
 //! - `v1-half-aggregate`: node 0 of six under `half-aggregate`, after unit 3 equivocated.
+//! - `v3`: the command node after 18 s with two crews, with each stored kind of message, and its export.
+//!   Its bundles hold receipts and health reports, and the command key of unit 3 was revoked first.
 
 use std::ops::Range;
 use std::path::Path;
@@ -13,12 +15,15 @@ use std::{fs, slice};
 
 use firemesh_log::archive::version_1::decode_segment;
 use firemesh_log::{Bundle, Identity, Roster, VerifyJob, encode_bundle};
+use firemesh_node::alert_log::read_alert_log;
+use firemesh_node::history::export::verify_export;
+use firemesh_node::history::{HistoryReader, PositionQuery};
 use firemesh_node::storage::StateDirectory;
 use firemesh_proto::{Boot, Input, Output, Protocol, ProtocolKind, StoredState};
 use firemesh_replica::record_file::load_directory;
 use firemesh_types::{
-    FeedEvent, GnssEpoch, GnssFix, KeyId, LinkId, Monotonic, PictureEntry, RadioProfile, Slot,
-    UnitId,
+    FeedEvent, GnssEpoch, GnssFix, KeyId, LinkId, Message, MessageBody, Monotonic, PictureEntry,
+    RadioProfile, Slot, UnitId,
 };
 use tempfile::TempDir;
 
@@ -390,6 +395,117 @@ fn every_stored_bundle_of_either_scheme_decodes_and_verifies() {
         assert!(
             verdicts.len() > 20 && verdicts.iter().all(Result::is_ok),
             "{fixture}"
+        );
+    }
+}
+
+fn describe_message(message: &Message) -> String {
+    let content = match &message.body {
+        MessageBody::Emergency { text } => format!("emergency {text}"),
+        MessageBody::Cancellation { target, .. } => format!("cancels {:.8}", target.to_string()),
+        MessageBody::Receipt { state, .. } => format!("{state:?}"),
+        MessageBody::Duty { unit, state } => format!("{unit} is {state:?}"),
+        MessageBody::Order {
+            text, addressees, ..
+        } => format!("order {text} to {}", addressees.iter().count()),
+        tally @ MessageBody::Tally { .. } => {
+            format!(
+                "tally {:?}",
+                [1, 2].map(|unit| tally.get_tallied_state(UnitId(unit)).unwrap())
+            )
+        }
+        MessageBody::Text { text } => format!("text {text}"),
+        MessageBody::Division { unit, division } => format!("{unit} in {division}"),
+        MessageBody::Name { unit, name } => format!("{unit} named {name}"),
+        MessageBody::Zone(zone) => {
+            let excluded_units = Vec::from_iter(zone.excluded_keys.iter().map(|key| key.unit.0));
+            let position = zone.shape.get_vertices().last().unwrap().to_degrees();
+            format!(
+                "{zone} to {position:.2?} until {} excluding {excluded_units:?}",
+                zone.expiry_ms
+            )
+        }
+        MessageBody::Traffic(_) => unreachable!("no file holds a traffic report"),
+    };
+    format!(
+        "{:.8} {}: {content}",
+        message.id.to_string(),
+        message.key.unit
+    )
+}
+
+/// In the order of the log. The last tally replaces the one before it.
+const VERSION_3_MESSAGES: [&str; 15] = [
+    "ba348eb5 1: emergency False alarm",
+    "23acff47 1: cancels ba348eb5",
+    "b20dda7c 2: emergency Cut off",
+    "bc5e2f2c 1: text Need water",
+    "55c20e5d 0: Received",
+    "dff1b187 1: 1 is OffShift",
+    "e73491d3 0: order Withdraw to 11",
+    "633b559f 0: 1 in B",
+    "90c0340a 0: 1 named Task Force 2",
+    "f61ebf08 0: Safety zone Meadow to [-121.31, 44.11] until 1799680010848 excluding [3]",
+    "bb22fe2e 0: Escape route Road to [-121.31, 44.08] until 1799680010871 excluding [3]",
+    "cba8f033 0: Drop zone Tanker to [-121.30, 44.20] until 1799597210904 excluding []",
+    "5ce1459e 0: cancels cba8f033",
+    "cb491fcb 0: tally [Received, Received]",
+    "38be4bac 0: tally [Acknowledged, Received]",
+];
+
+#[test]
+fn node_shows_every_stored_message_of_version_3() {
+    let boot_slot = 3_599_187_300;
+    let mut node = Node::boot("v3", "", boot_slot, |_| {});
+    run_nodes(slice::from_mut(&mut node), boot_slot..boot_slot + 10);
+    let mut messages = Vec::from_iter(node.feed.iter().filter_map(|event| match event {
+        FeedEvent::MessageShown(shown) => Some(describe_message(&shown.message)),
+        _ => None,
+    }));
+    let mut expected = VERSION_3_MESSAGES.to_vec();
+    expected.remove(13);
+    messages.sort();
+    expected.sort();
+    assert_eq!(messages, expected);
+}
+
+#[test]
+fn history_of_version_3_is_read_from_the_state_directory_and_from_the_export() {
+    let (fixture, roster) = (Path::new(FIXTURES).join("v3"), read_roster("v3"));
+    let (export, extracted) = (
+        fs::read(fixture.join("incident.fmx")).unwrap(),
+        tempfile::tempdir().unwrap(),
+    );
+    let authority_key = &roster.incident.authority_public_key;
+    let report = verify_export(&export[..], authority_key, Some(extracted.path())).unwrap();
+    let bundles = report.bundles;
+    assert_eq!(
+        [bundles.authentic, bundles.invalid, bundles.unreadable],
+        [81, 0, 0]
+    );
+    assert_eq!((report.message_count, report.alert_count), (15, 1));
+    for directory in [&fixture.join("state"), extracted.path()] {
+        let reader = HistoryReader::open(directory, &roster).unwrap();
+        let query = PositionQuery {
+            unit: UnitId(1),
+            times_ms: 0..=2_000_000_000_000,
+            is_low_cost: false,
+        };
+        let positions = reader.read_positions(&query).unwrap();
+        assert_eq!(
+            (positions.points.len(), positions.unreadable_count),
+            (18, 0)
+        );
+        let log = reader.read_messages().unwrap();
+        let messages = log
+            .messages
+            .iter()
+            .map(|(_, message)| describe_message(message));
+        assert_eq!(Vec::from_iter(messages), VERSION_3_MESSAGES);
+        let (transitions, unreadable_count) = read_alert_log(directory, |_| true).unwrap();
+        assert_eq!(
+            (&*transitions[0].alert.id, unreadable_count),
+            ("emergency-2", 0)
         );
     }
 }

@@ -40,8 +40,9 @@ pub struct OpenedState {
 
 const VERSION_FILE_NAME: &str = "version";
 const VERSION_PREFIX: &str = "firemesh state ";
-/// A release that wrote 1 would take the proofs, heads and history of 2 for damage.
-const VERSION: u32 = 2;
+/// A release that wrote 1 would take the proofs, heads and history of 2 for damage. One that wrote 2
+/// would do so with the heads and history of 3, and hide its emergencies and zones.
+const VERSION: u32 = 3;
 pub(super) const HISTORY_PREFIX: &str = "history-";
 
 impl StateDirectory {
