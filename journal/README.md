@@ -326,9 +326,11 @@ How each was found, its cause, and its fix or why it has none.
 - [`submit` confirmed records that were not on disk](submit-confirmed-before-the-store.md)
 - [`submit` was refused at a relay that kept the mesh's time](submit-refused-at-a-healthy-relay.md)
 - [A unit list lost rows with exit status 0](unit-list-dropped-rows.md)
+- [A withdrawal under a retired key](withdrawal-under-a-retired-key.md)
 
 ### Alerts
 
+- [A new node gave an all-clear before it had the zones](all-clear-before-the-zones.md)
 - [A returning node gave an all-clear from a superseded perimeter](all-clear-from-old-perimeter.md)
 - [An all-clear while last positions were withheld](all-clear-while-heads-were-withheld.md)
 - [Distances were wrong at the second of two distant fires](distant-fires.md)
