@@ -12,6 +12,7 @@ from pathlib import Path
 
 from .arguments import parse_arguments
 from .attach import record_run
+from .backhaul.schedule import run_backhaul_faults
 from .fleet import Fleet
 from .incident.air import Channel
 from .incident.commands import join_incident, record_incident
@@ -22,6 +23,7 @@ from .mutations import check_mutations
 from .record import Recorder, create_file
 from .schedules import run_combined_faults, run_every_fault
 from .threads import install_error_handlers
+from .upgrade.schedule import run_upgrade
 from .verdict import print_verdict
 
 NAMESPACE_VARIABLE = "FIREMESH_BLACKBOX_IN_NAMESPACES"
@@ -77,11 +79,16 @@ def write_record(recorder: Recorder, arguments: argparse.Namespace) -> None:
         state_directory = arguments.state_directory or directory
         record_incident(recorder, plan, roles, arguments.binary, directory, state_directory)
         return
-    fleet = Fleet(arguments.binary, directory, recorder, arguments.loss, arguments.seed)
+    binary = getattr(arguments, "previous_binary", arguments.binary)
+    fleet = Fleet(binary, directory, recorder, arguments.loss, arguments.seed)
     if arguments.command == "faults":
         run_every_fault(fleet, arguments.unit_count)
     elif arguments.command == "messages":
         run_message_faults(fleet, arguments.unit_count)
+    elif arguments.command == "backhaul":
+        run_backhaul_faults(fleet, arguments.unit_count)
+    elif arguments.command == "upgrade":
+        run_upgrade(fleet, arguments.unit_count, arguments.binary, arguments.delay_s)
     else:
         run_combined_faults(fleet, arguments.unit_count)
     fleet.kill_nodes(*fleet.list_started_devices())

@@ -43,8 +43,10 @@ def parse_arguments() -> argparse.Namespace:
     for start_s, end_s in getattr(arguments, "outage_s", []):
         if start_s >= end_s:
             parser.error(f"--outage-s is {start_s} {end_s}; expected START before END")
-    if "binary" in arguments and not os.access(arguments.binary, os.X_OK):
-        parser.error(f"--binary is {arguments.binary}, which is not an executable file")
+    for option in ["--binary", "--previous-binary"]:
+        path = getattr(arguments, option[2:].replace("-", "_"), None)
+        if path and not os.access(path, os.X_OK):
+            parser.error(f"{option} is {path}, which is not an executable file")
     if arguments.command not in ["join", "check", "mutate"] and arguments.directory.exists():
         parser.error(f"directory {arguments.directory} exists; expected a new one")
     return arguments
@@ -59,12 +61,19 @@ def create_parser() -> argparse.ArgumentParser:
     faults = commands.add_parser("faults", help="apply every fault once to a small fleet")
     combined = commands.add_parser("combined", help="apply faults together to a small fleet")
     messages = commands.add_parser("messages", help="send messages under faults to a small fleet")
+    backhaul = commands.add_parser("backhaul", help="send messages and zones between two nets")
+    upgrade = commands.add_parser("upgrade", help="upgrade a small fleet of the previous release")
+    upgrade.add_argument("--previous-binary", type=parse_path, required=True)
+    upgrade.add_argument(
+        "--delay-s", type=int, default=0, help="before the upgrade; 2000 fills the archive"
+    )
     soak = commands.add_parser("soak", help="apply random faults to a full-size fleet")
     incident = commands.add_parser("incident", help="apply faults to a full-size fleet")
     join = commands.add_parser("join", help="run one further machine's part of a full-size fleet")
     attach = commands.add_parser("attach", help="poll the nodes of a `firemesh run`")
     check = commands.add_parser("check", help="check an existing record")
     mutate = commands.add_parser("mutate", help="show that each check fails on an altered record")
+    small_fleet_commands = [faults, combined, messages, backhaul, upgrade]
     attach.add_argument("run_directory", type=Path, help="the --output of `firemesh run`")
     attach.add_argument("--observer-count", type=int, default=12)
     attach.add_argument(
@@ -104,14 +113,14 @@ def create_parser() -> argparse.ArgumentParser:
             required=command is join,
             help="holds the nodes' disks; give the same one after a power loss",
         )
-    for command in [faults, combined, messages, soak, incident]:
+    for command in [*small_fleet_commands, soak, incident]:
         unit_count = FULL_UNIT_COUNT if command in [incident, soak] else MIN_UNIT_COUNT
         command.add_argument("--unit-count", type=int, default=unit_count)
         command.add_argument("--loss", type=float, default=0.4, help="on each link")
         command.add_argument("--seed", type=int, default=1)
-    for command in [faults, combined, messages, soak, incident, join]:
+    for command in [*small_fleet_commands, soak, incident, join]:
         command.add_argument("--binary", type=parse_path, default="target/release/firemesh")
-    for command in [faults, combined, messages, soak, incident, attach, check]:
+    for command in [*small_fleet_commands, soak, incident, attach, check]:
         command.add_argument(
             "--informational",
             action="append",
@@ -119,7 +128,7 @@ def create_parser() -> argparse.ArgumentParser:
             choices=CHECK_NAMES,
             help="report this check, but leave the exit status alone",
         )
-    for command in [faults, combined, messages, soak, incident, attach, check, mutate]:
+    for command in [*small_fleet_commands, soak, incident, attach, check, mutate]:
         command.add_argument("directory", type=parse_path, help="the record's directory")
     return parser
 

@@ -40,12 +40,12 @@ class Authority:
     ) -> tuple[list[bytes], bytes]:
         """Returns each unit's identity file, and the roster file. The first units are command."""
         rows = [
-            f"{unit.callsign},{'drone' if unit.is_drone else 'crew'},"
+            f"{unit.callsign},{unit.kind},{unit.net},"
             + ("command\n" if index < command_count else "\n")
             for index, unit in enumerate(placements)
         ]
         unit_list = self.output_directory / "units.csv"
-        unit_list.write_text("callsign,kind,role\n" + "".join(rows))
+        unit_list.write_text("callsign,kind,mesh net,role\n" + "".join(rows))
         unit_directories = sorted(self.issue_records("enroll", unit_list).glob("*/"))
         identities = [(directory / "identity.key").read_bytes() for directory in unit_directories]
         return identities, (unit_directories[0] / "roster.bin").read_bytes()

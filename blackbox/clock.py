@@ -17,6 +17,9 @@ class Stopwatch:
     def wait_until(self, elapsed_s: float) -> None:
         sleep_until(self.start_ms + elapsed_s * 1000)
 
+    def set_elapsed_s(self, elapsed_s: int) -> None:
+        self.start_ms = read_clock_ms() - elapsed_s * 1000
+
     def get_elapsed_s(self) -> float:
         return (read_clock_ms() - self.start_ms) / 1000
 

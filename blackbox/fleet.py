@@ -1,6 +1,7 @@
 """A small fleet along a line, whose channel and clients are threads of this process."""
 
 import multiprocessing
+from collections.abc import Sequence
 from pathlib import Path
 
 from .authority import Authority
@@ -31,8 +32,10 @@ class Fleet(Host):
         start_thread(self.forwarder.forward_forever)
         start_thread(record_resources_forever, recorder, self.handles)
 
-    def enroll_units(self, count: int, command_count: int = 0) -> list[Device]:
-        """Spreads `count` units along a line, west to east. Every third is a drone."""
+    def enroll_units(
+        self, count: int, command_count: int = 0, nets: Sequence[str] = (), hub_count: int = 0
+    ) -> list[Device]:
+        """Spreads `count` units along a line, west to east. Every third is a drone. Hubs follow."""
         placements = [
             self.place_device(
                 f"unit-{self.unit_count + index}",
@@ -40,9 +43,12 @@ class Fleet(Host):
                 LINE_LENGTH_M * (index + 0.5) / count,
                 len(self.devices) + index,
             )
-            for index in range(count)
+            for index in range(count + hub_count)
         ]
-        self.unit_count += count
+        for index, net in enumerate(nets):
+            placements[index] = placements[index]._replace(net=net)
+        placements[count:] = [each._replace(is_hub=True) for each in placements[count:]]
+        self.unit_count += len(placements)
         identities, roster = self.authority.enroll_units(placements, command_count)
         return [
             self.add_device(placement, identity, roster)
@@ -51,8 +57,9 @@ class Fleet(Host):
 
     def clone_device(self, device: Device, beside: Device) -> Device:
         name, east_m = f"{device.name}-clone", beside.placement.track.east_m
+        placement = self.place_device(name, device.unit_id, east_m, len(self.devices))
         return self.add_device(
-            self.place_device(name, device.unit_id, east_m, len(self.devices)),
+            placement._replace(net=beside.placement.net),
             (device.directory / "identity.key").read_bytes(),
             (device.directory / "roster.bin").read_bytes(),
         )

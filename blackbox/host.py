@@ -32,13 +32,22 @@ class Placement(NamedTuple):
     # Both the radio's UDP port and the API's TCP port.
     port: int
     machine_index: int = 0
+    net: str = ""
+    # A viewer without a radio or a position source.
+    is_hub: bool = False
 
     @property
     def callsign(self) -> str:
         return f"Unit {self.unit_id}"
 
+    @property
+    def kind(self) -> str:
+        return "viewer" if self.is_hub else "drone" if self.is_drone else "crew"
+
     def is_in_range(self, other: "Placement", ranges_m: list[int]) -> bool:
         """`ranges_m` is indexed by the number of drones at the ends of the link."""
+        if self.is_hub or other.is_hub or self.net != other.net:
+            return False
         distance_m = self.track.compute_center_distance_m(other.track)
         return other.port != self.port and distance_m <= ranges_m[self.is_drone + other.is_drone]
 
@@ -71,11 +80,14 @@ class Device:
 
     def write_config(self, file_name: str, port: int) -> Path:
         path = self.directory / file_name
-        path.write_text(
+        radio_and_position = (
             f"[radio.udp]\n{self.radio_config}"
             f'listen = "{LOOPBACK}:{port}"\n'
             f'[position.{self.receiver.protocol}]\nlink = "tcp:{LOOPBACK}:{self.receiver.port}"\n'
-            f'[api]\nlisten = "{LOOPBACK}:{port}"\n'
+        )
+        path.write_text(
+            ("" if self.placement.is_hub else radio_and_position)
+            + f'[api]\nlisten = "{LOOPBACK}:{port}"\n'
             f"[history]\nmax_disk_mib = {ARCHIVE_LIMIT_MIB}\n"
         )
         return path
@@ -90,8 +102,8 @@ class Host:
         self, binary: Path, directory: Path, recorder: Recorder, seed: int, node_nice: int = 0
     ) -> None:
         # No node outlives the thread that started it, even if the checker is killed.
-        self.node_command = ["setpriv", "--pdeathsig", "KILL", "nice", f"-n{node_nice}"]
-        self.node_command += [str(binary), "node", "--config"]
+        self.command_prefix = ["setpriv", "--pdeathsig", "KILL", "nice", f"-n{node_nice}"]
+        self.binary = binary
         self.directory = directory
         self.recorder = recorder
         self.random = random.Random(seed)
@@ -119,7 +131,8 @@ class Host:
         return device
 
     def start_node(self, device: Device) -> None:
-        command = [*self.node_command, str(device.directory / "node.toml")]
+        config = device.directory / "node.toml"
+        command = [*self.command_prefix, str(self.binary), "node", "--config", str(config)]
         with (device.directory / "node.log").open("a") as log:
             device.process = subprocess.Popen(command, stdout=log, stderr=log)
         device.handle.set_pid(device.process.pid)

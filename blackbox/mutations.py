@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from .findings import Findings
-from .messages.checks import MESSAGE_CHECK_NAMES, MessageChecker
+from .messages.checks import MESSAGE_CHECK_NAMES, MessageChecker, list_message_checks
 from .messages.mutations import list_view_mutations
 from .process_checks import check_processes
 from .record import NO_SEQUENCE, Entry, Event, Mark, Sample, read_events, read_samples
@@ -17,13 +17,13 @@ SOAK_MINUTE_COUNT = 40
 
 
 def check_mutations(directory: Path) -> bool:
-    """`directory` holds the record of `faults` or `messages`. Returns whether all were reported."""
+    """`directory` holds the record of `faults`, `messages` or `backhaul`. False if one is missed."""
     events, samples = read_events(directory), list(read_samples(directory, range(UNIT_ID_COUNT)))
     world = World(events)
     baseline = apply_checks(world, samples)
     results = []
     if world.events_by_kind["message"]:
-        expected_checks = set(MESSAGE_CHECK_NAMES)
+        expected_checks = list_message_checks(world)
         for check, description, mutate_view in list_view_mutations(world):
             views = [mutate_view(e) if e["kind"] == "message_view" else e for e in events]
             results.append((check, description, apply_checks(World(views), [])))

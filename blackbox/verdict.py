@@ -14,7 +14,7 @@ from statistics import mean
 from typing import NamedTuple
 
 from .findings import Findings
-from .messages.checks import MESSAGE_CHECK_NAMES, MessageChecker
+from .messages.checks import MESSAGE_CHECK_NAMES, MessageChecker, list_message_checks
 from .picture_checks import PictureChecker
 from .power_loss import find_power_losses
 from .process_checks import check_processes, compute_minute_mean, group_readings
@@ -129,7 +129,7 @@ def list_validity_problems(
             problems.append(f"{description} were too slow, or did not reach the protocol")
     required = ["delivery"]
     required += ["growth"] if any(each.get("is_soak") for each in by_kind["incident"]) else []
-    required += MESSAGE_CHECK_NAMES if by_kind["message"] else []
+    required += sorted(list_message_checks(world))
     required += ["marks"] if by_kind["conflict"] else []
     required += ["withdrawn_keys", "exclusion"] if by_kind["revocation"] else []
     return problems + [f"{name} checked nothing" for name in required if not findings[name].checked]

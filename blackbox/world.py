@@ -129,6 +129,9 @@ class World:
                 self.holders[event["unit_id"]].append(name)
                 for neighbour in neighbours:
                     self.devices[neighbour].neighbours.add(name)
+            case "link":
+                self.devices[name].neighbours.add(event["peer"])
+                self.devices[event["peer"]].neighbours.add(name)
             case "dishonest":
                 self.devices[name].is_honest = False
             case "up":

@@ -4,7 +4,7 @@ from typing import Any
 
 from ..findings import Findings
 from ..record import Event
-from ..world import World
+from ..world import NEVER_MS, World
 
 CHECKS_BY_TOPIC = {
     "emergency": "emergencies",
@@ -13,7 +13,12 @@ CHECKS_BY_TOPIC = {
     "duty": "duty_states",
     "order": "orders",
     "order_receipt": "orders",
+    "zone": "zones",
+    "withdrawal": "zones",
 }
+# The topic that each of these ends.
+ENDED_TOPICS = {"cancellation": "emergency", "withdrawal": "zone"}
+ALERTS_BY_ZONE_KIND = {"drop_zone": "inside_drop_zone", "no_fly_zone": "inside_no_fly_zone"}
 MESSAGE_CHECK_NAMES = list(dict.fromkeys(CHECKS_BY_TOPIC.values()))
 # Topics that must reach a node which is connected when they are confirmed within LIVE_DEADLINE_MS.
 URGENT_TOPICS = ["emergency", "order"]
@@ -23,6 +28,8 @@ CATCH_UP_DEADLINE_MS = 10_000
 STORAGE_DELAY_MS = 2000
 # The default `clear_delay_s`, and a pass.
 CLEAR_DELAY_MS = 4000
+# A zone's expiry is in whole seconds.
+EXPIRY_TOLERANCE_MS = 1200
 # The default `drone_overdue_s`, and the age of a last position. Only drones stay silent that long.
 OVERDUE_MS = 12_000
 
@@ -30,6 +37,11 @@ OVERDUE_MS = 12_000
 def get_claim(message: Event) -> list[Any]:
     subject = message.get("subject", message["id"])
     return [message["topic"], subject, message.get("value"), message["signer"]]
+
+
+def list_message_checks(world: World) -> set[str]:
+    """Returns the checks of the topics that were sent."""
+    return {CHECKS_BY_TOPIC[message["topic"]] for message in world.events_by_kind["message"]}
 
 
 class MessageChecker:
@@ -42,6 +54,8 @@ class MessageChecker:
             message["id"]: {message["device"]: [message["time_ms"] - STORAGE_DELAY_MS]}
             for message in self.messages
         }
+        # By zone id and device.
+        self.zone_last_shown_ms: dict[tuple[str, str], int] = {}
 
     def check_views(self) -> None:
         for view in self.world.events_by_kind["message_view"]:
@@ -53,6 +67,7 @@ class MessageChecker:
                 for message in sent:
                     self.check_message(view, message, sent)
                 self.check_silent_units(view, sent)
+                self.check_zones(view, [each for each in sent if each["topic"] == "zone"])
 
     def check_message(self, view: Event, message: Event, sent: list[Event]) -> None:
         claim = get_claim(message)
@@ -63,10 +78,11 @@ class MessageChecker:
         later_claims = [get_claim(each) for each in sent if each["sent_ms"] > message["sent_ms"]]
         if not self.is_due(view, message):
             return
-        is_cancelled = any(each[:2] == ["cancellation", subject] for each in later_claims)
-        if topic == "cancellation":
-            # A node that never knew the emergency need not show its end.
-            is_shown |= not any(each[:2] == ["emergency", subject] for each in view["claims"])
+        is_cancelled = any(each[0] in ENDED_TOPICS and each[1] == subject for each in later_claims)
+        if topic in ENDED_TOPICS:
+            # A node that never knew the emergency or the zone need not show its end.
+            ended = [ENDED_TOPICS[topic], subject]
+            is_shown |= not any(each[:2] == ended for each in view["claims"])
         if topic == "duty":
             is_shown |= any(
                 each[:2] == claim[:2] and each in view["claims"] for each in later_claims
@@ -94,9 +110,10 @@ class MessageChecker:
         for name, device in self.world.devices.items():
             changes = [e for kind in ["up", "down"] for e in self.world.events_by_kind[kind]]
             changes = [e for e in changes if e["device"] == name and e["time_ms"] <= end_ms]
-            last_change = max(changes, key=lambda event: event["time_ms"])
+            last_change = max(changes, key=lambda event: event["time_ms"], default=None)
             if (
-                last_change["kind"] == "down"
+                last_change
+                and last_change["kind"] == "down"
                 and last_change["time_ms"] <= start_ms
                 and device.unit_id in view["positioned_ids"]
                 and not any(get_claim(each)[:2] == ["duty", device.unit_id] for each in sent)
@@ -104,8 +121,31 @@ class MessageChecker:
                 is_overdue = ["overdue", device.unit_id] in view["alerts"]
                 self.record_result("duty", view, is_overdue, f"does not alarm on silent {name}")
 
+    def check_zones(self, view: Event, zones: list[Event]) -> None:
+        """A zone ends at its expiry, and a hazard alerts on the unit inside while it is shown."""
+        allowed_alerts = []
+        for zone in zones:
+            claim, key = get_claim(zone), (zone["id"], view["device"])
+            kind = zone["value"][0]
+            alert = [ALERTS_BY_ZONE_KIND.get(kind), zone["inside_unit_id"]]
+            if claim in view["claims"]:
+                self.zone_last_shown_ms[key] = view["time_ms"]
+                end_ms = zone["time_ms"] + zone["lifetime_ms"] + EXPIRY_TOLERANCE_MS
+                self.record_result("zone", view, view["sent_ms"] < end_ms, f"shows expired {kind}")
+                if alert[0] and alert[1] in view["positioned_ids"]:
+                    self.record_result("zone", view, alert in view["alerts"], f"lacks {alert}")
+            # The zone may arrive between the requests of one view.
+            if view["sent_ms"] <= self.zone_last_shown_ms.get(key, NEVER_MS) + CLEAR_DELAY_MS:
+                allowed_alerts.append(alert)
+        for alert in view["alerts"]:
+            if alert[0] in ALERTS_BY_ZONE_KIND.values():
+                self.record_result("zone", view, alert in allowed_alerts, f"has the false {alert}")
+
     def is_due(self, view: Event, message: Event) -> bool:
         observer, now_ms = view["device"], view["sent_ms"]
+        expiry_ms = message["sent_ms"] + message.get("lifetime_ms", NEVER_MS)
+        if view["time_ms"] >= expiry_ms - EXPIRY_TOLERANCE_MS:
+            return False
         if not self.is_addressed(self.world.devices[observer].unit_id, message):
             return False
         deadline_ms = message["time_ms"] + LIVE_DEADLINE_MS

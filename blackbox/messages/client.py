@@ -43,7 +43,7 @@ def poll_messages_forever(recorder: Recorder, handle: NodeHandle) -> None:
             continue
         sent_ms = read_clock_ms()
         try:
-            paths = ["/v1/messages", "/v1/picture", "/v1/alerts"]
+            paths = ["/v1/messages", "/v1/zones", "/v1/picture", "/v1/alerts"]
             answers = [json.loads(fetch_body(endpoint.api_port, path)) for path in paths]
         except (OSError, HTTPException) as error:
             name = handle.name
@@ -54,7 +54,7 @@ def poll_messages_forever(recorder: Recorder, handle: NodeHandle) -> None:
             recorder.write_event("message_view", device=handle.name, sent_ms=sent_ms, **view)
 
 
-def summarize_answers(messages: Any, picture: Any, report: Any) -> dict[str, Any]:
+def summarize_answers(messages: Any, zones: Any, picture: Any, report: Any) -> dict[str, Any]:
     """Each element of `claims` is a message's topic, subject, value and signer."""
     claims = []
     for emergency in messages["emergencies"]:
@@ -69,6 +69,12 @@ def summarize_answers(messages: Any, picture: Any, report: Any) -> dict[str, Any
         value = [order["text"], addressees]
         claims.append(["order", order["id"], value, order["signed_by"]["unit_id"]])
         claims += [["order_receipt", order["id"], None, each] for each in order["acknowledged"]]
+    for zone in zones["features"]:
+        value = describe_zone(zone["properties"], zone["geometry"])
+        claims.append(["zone", zone["id"], value, zone["properties"]["signed_by"]["unit_id"]])
+    for zone in zones["withdrawn"]:
+        signer = zone["properties"]["withdrawn_by"]["unit_id"]
+        claims.append(["withdrawal", zone["id"], None, signer])
     for unit in picture["units"] + picture["units_without_position"]:
         if unit["duty_set_by"]:
             claims.append(["duty", unit["id"], unit["duty"], unit["duty_set_by"]["unit_id"]])
@@ -77,3 +83,9 @@ def summarize_answers(messages: Any, picture: Any, report: Any) -> dict[str, Any
         "positioned_ids": [unit["id"] for unit in picture["units"]],
         "alerts": [[alert["kind"], alert["unit_ids"][0]] for alert in report["alerts"] or []],
     }
+
+
+def describe_zone(properties: Any, geometry: Any) -> list[Any]:
+    """Returns the kind, name, radius and centre of a circle."""
+    center_deg = [round(each, 5) for each in geometry["coordinates"]]
+    return [properties["kind"], properties["name"], properties["radius_m"], center_deg]

@@ -41,6 +41,27 @@ def list_view_mutations(world: World) -> list[tuple[str, str, ViewMutation]]:
     def add_first_alert(*alert: object) -> ViewMutation:
         return lambda view: {**view, "alerts": [list(alert), *view["alerts"]]}
 
+    def list_zone_mutations() -> list[tuple[str, ViewMutation]]:
+        safety_zone, drop_zone, no_fly_zone, spot_fire = find_messages("zone")
+        hide_withdrawal = hide_message(find_messages("withdrawal")[0])
+        moved_zone = {**drop_zone, "value": [*drop_zone["value"][:3], [0, 0]]}
+        return [
+            ("a confirmed one lost in a kill", hide_message(drop_zone, drop_zone["device"])),
+            ("one 1 s late", delay_message(drop_zone, 14_000)),
+            ("one that never crosses a heal", hide_message(spot_fire, drop_zone["device"])),
+            ("a withdrawal ignored", lambda view: keep_zone(safety_zone)(hide_withdrawal(view))),
+            ("one that outlasts its expiry", keep_zone(no_fly_zone)),
+            ("one at another position", add_claim(*get_claim(moved_zone))),
+            ("a drop zone without its alert", remove_alerts("inside_drop_zone")),
+            ("a no-fly zone without its alert", remove_alerts("inside_no_fly_zone")),
+            ("an alert on a unit outside", add_first_alert("inside_drop_zone", 0)),
+        ]
+
+    def keep_zone(zone: Event) -> ViewMutation:
+        keep = add_claim(*get_claim(zone))
+        return lambda view: keep(view) if view["sent_ms"] > zone["time_ms"] + 20_000 else view
+
+    zone_mutations = list_zone_mutations() if find_messages("zone") else []
     first, second = find_messages("emergency")
     landing, _, return_to_duty, _ = find_messages("duty")
     order, partitioned_order = find_messages("order")
@@ -73,4 +94,5 @@ def list_view_mutations(world: World) -> list[tuple[str, str, ViewMutation]]:
         ("orders", "one that never crosses a heal", hide_message(partitioned_order, addressee)),
         ("orders", "a receipt withheld", hide_message(find_messages("order_receipt")[1], command)),
         ("orders", "an unsigned receipt", add_claim("order_receipt", order["id"], None, 1)),
+        *(("zones", description, mutate) for description, mutate in zone_mutations),
     ]

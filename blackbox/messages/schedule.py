@@ -12,16 +12,25 @@ TEXT = '<b>"Ü" & 🔥</b>'
 
 def run_message_faults(fleet: Fleet, unit_count: int) -> None:
     devices = fleet.enroll_units(unit_count, command_count=1)
-    west, east = devices[: unit_count // 2], devices[unit_count // 2 :]
+    start_polled_nodes(fleet, devices)
+    apply_message_faults(fleet, devices)
+
+
+def start_polled_nodes(fleet: Fleet, devices: list[Device]) -> None:
+    for device in devices:
+        fleet.start_node(device)
+        start_thread(poll_messages_forever, fleet.recorder, device.handle)
+    fleet.recorder.write_event("warmup")
+
+
+def apply_message_faults(fleet: Fleet, devices: list[Device]) -> None:
+    """The first of `devices` has the command role."""
+    west, east = devices[: len(devices) // 2], devices[len(devices) // 2 :]
     command, caller, wiped, *_ = (d for d in west if not d.placement.is_drone)
     restarted, far_caller, *_ = (d for d in east if not d.placement.is_drone)
     # The line stays connected without them.
     *_, lost, _, landed = (d for d in devices if d.placement.is_drone)
     recorder = fleet.recorder
-    for device in devices:
-        fleet.start_node(device)
-        start_thread(poll_messages_forever, recorder, device.handle)
-    recorder.write_event("warmup")
     stopwatch = Stopwatch(read_clock_ms())
 
     # A confirmed emergency outlasts the kill that follows it.
@@ -43,6 +52,8 @@ def run_message_faults(fleet: Fleet, unit_count: int) -> None:
     fleet.kill_nodes(wiped, restarted)
     fleet.restart_node(wiped, "empty")
     fleet.restart_node(restarted, "old")
+    # The catch-up is due 13 s after a restart, so a slow restart must delay the cancellation.
+    stopwatch.set_elapsed_s(26)
 
     # Each side signs what the other learns only after the heal, by when one signer is gone.
     stopwatch.wait_until(40)
@@ -63,6 +74,7 @@ def run_message_faults(fleet: Fleet, unit_count: int) -> None:
     fleet.restart_node(far_caller, "empty")
     fleet.kill_nodes(command)
     fleet.restart_node(command, "intact")
+    stopwatch.set_elapsed_s(50)
     stopwatch.wait_until(65)
     cancel_emergency(recorder, far_caller, second)
     stopwatch.wait_until(71)

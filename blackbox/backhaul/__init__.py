@@ -1,0 +1,1 @@
+"""Two radio nets, which gateways and hubs join."""

@@ -1,0 +1,1 @@
+"""An upgrade of a running fleet from the previous release."""
