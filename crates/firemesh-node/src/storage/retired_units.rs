@@ -2,6 +2,10 @@
 //!
 //! That protocol stores no head under a retired key, and its history expires.
 
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
+
 use firemesh_log::Roster;
 use firemesh_log::archive::version_1::{FILE_VERSION, MIN_SEGMENT_COUNT};
 use firemesh_proto::StateFile;
@@ -9,10 +13,12 @@ use firemesh_replica::record_file::load_directory;
 use firemesh_types::UnitId;
 
 use super::OpenedState;
+use super::disk::Disk;
 use crate::warning::print_warning;
 
 /// Each unit's id in 16 bits, little-endian.
 pub(super) const RETIRED_UNITS_FILE_NAME: &str = "retired-before-upgrade";
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 impl OpenedState {
     /// The first start on a history of version 1 stores the list, because that history expires.
@@ -44,7 +50,77 @@ impl OpenedState {
             print_warning(format_args!(
                 "cannot store {RETIRED_UNITS_FILE_NAME}: {error}"
             ));
+            let disk = Arc::downgrade(disk);
+            let builder = thread::Builder::new().name("retired-units".into());
+            builder.spawn(move || retry_store(&disk, &bytes))?;
         }
         Ok(units)
+    }
+}
+
+/// Runs until the store succeeds or the directory is closed. A later start may find the history expired.
+fn retry_store(disk: &Weak<Disk>, bytes: &[u8]) {
+    let has_failed = |disk: Arc<Disk>| disk.replace_file(RETIRED_UNITS_FILE_NAME, bytes).is_err();
+    while disk.upgrade().is_some_and(has_failed) {
+        thread::sleep(RETRY_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+    use std::time::Instant;
+    use std::{fs, io};
+
+    use firemesh_log::Authority;
+    use firemesh_types::UnitKind;
+
+    use super::*;
+    use crate::storage::{DiskObserver, DiskStep, StateDirectory};
+
+    struct DiskSpace {
+        is_full: AtomicBool,
+    }
+
+    impl DiskObserver for DiskSpace {
+        fn observe_step(&self, step: DiskStep<'_>) -> io::Result<()> {
+            match step {
+                DiskStep::Written(_) if self.is_full.load(Ordering::SeqCst) => {
+                    Err(io::ErrorKind::StorageFull.into())
+                }
+                _ => Ok(()),
+            }
+        }
+    }
+
+    #[test]
+    fn list_is_stored_once_a_full_disk_has_room_and_outlasts_the_history() {
+        let mut authority = Authority::new(&[1; 32], 500);
+        for (callsign, seed) in [("Alpha", [2; 32]), ("Bravo", [3; 32])] {
+            authority.enroll(callsign, UnitKind::Crew, &seed).unwrap();
+        }
+        authority.revoke(&[UnitId(1)], 0, &[4; 32]).unwrap();
+        let (roster, directory) = (authority.build_roster(), tempfile::tempdir().unwrap());
+        for slot in 0..MIN_SEGMENT_COUNT {
+            fs::write(
+                directory.path().join(format!("history-{slot}")),
+                [FILE_VERSION],
+            )
+            .unwrap();
+        }
+        let space = Arc::new(DiskSpace {
+            is_full: true.into(),
+        });
+        let mut state = StateDirectory::open(directory.path(), Some(space.clone())).unwrap();
+        assert_eq!(state.load_retired_units(&roster).unwrap(), [UnitId(1)]);
+        state.stored.history_segments.clear();
+        assert_eq!(state.load_retired_units(&roster).unwrap(), []);
+
+        space.is_full.store(false, Ordering::SeqCst);
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while state.load_retired_units(&roster).unwrap() != [UnitId(1)] {
+            assert!(Instant::now() < deadline, "the list is not stored");
+            thread::sleep(Duration::from_millis(50));
+        }
     }
 }
