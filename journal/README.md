@@ -167,6 +167,7 @@ Every review and user test here is model-made.
 - [Review of the tests that changed from 55ba2a2 to 7c6b2ce](review-of-changed-tests.md)
 - [A user's test of zones, gateways and the record](test-of-zones-and-gateways.md)
 - [Three fixes had no test that failed without them](fixes-without-a-failing-test.md)
+- [Following the task pages and the formats as written](task-page-walk-through.md)
 
 ## Defects
 
