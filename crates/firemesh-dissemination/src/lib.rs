@@ -7,7 +7,7 @@
 pub mod context;
 pub mod parameters;
 pub mod plan;
-mod records;
+pub mod records;
 pub mod rounds;
 mod set_cover;
 pub mod state;

@@ -7,6 +7,8 @@ use crate::parameters::*;
 use crate::state::outbox::{GenerationId, Outgoing};
 use crate::wire::item::{Item, compute_item_id};
 
+/// The rank of a rotated key's certificate. Bundles depend on it, so it does not wait for them.
+pub const ROTATION_RANK: u32 = 99;
 /// A queued item is dropped after this long, and this much more for each further fragment of its record.
 const RECORD_EXPIRY_MS: Ms = 1500;
 const FRAGMENT_EXPIRY_MS: Ms = 250;
@@ -16,7 +18,7 @@ const PUSH_CREDIT_BYTES: f64 = 12_000.0;
 const PUSH_CREDIT_FACTOR: f64 = 2.2;
 
 impl Context {
-    /// Queues an item that is not live. The lowest `rank` is sent first, and notices have those below 100.
+    /// Queues an item that is not live. The lowest `rank` is sent first, and notices have those below `ROTATION_RANK`.
     /// Returns its length, or 0 if it is queued or was just sent.
     pub fn queue_record_item(
         &mut self,
@@ -44,7 +46,7 @@ impl Context {
             expiry_ms: self.now_ms + RECORD_EXPIRY_MS + FRAGMENT_EXPIRY_MS * sibling_count as Ms,
             sends: Default::default(),
         };
-        outbox.has_proof |= item.is_proof();
+        outbox.has_preemptive_item |= item.is_preemptive();
         outbox.push_item(item);
         let cost = PUSH_CREDIT_FACTOR * length as f64;
         (outbox.credit_budget).set_rate(self.load.get_member_rate(RECORD_SHARE), PUSH_CREDIT_BYTES);

@@ -334,6 +334,9 @@ impl RotatingNode {
             }
             (self.reachability).observe_listing(context, digest.items.iter().map(|(id, _)| *id));
             (self.fork_audit).observe_listing(sender, is_listed);
+            if self.intake.is_awaiting_rotation(context) {
+                self.reconciler.await_rotation(context);
+            }
             let ordering = self
                 .reconciler
                 .observe_digest(context, sender, slot, &digest.sync);

@@ -73,6 +73,8 @@ struct Difference {
     start_ms: Ms,
     pause_end_ms: Ms,
     asked_ms: Ms,
+    /// When data with a deadline last waited for one of the records.
+    awaited_ms: Ms,
     /// Of the neighbour that was asked last.
     failure_count: f32,
 }
@@ -93,6 +95,7 @@ impl Default for Difference {
             start_ms: NEVER,
             pause_end_ms: NEVER,
             asked_ms: NEVER,
+            awaited_ms: NEVER,
             failure_count: 0.0,
         }
     }
@@ -208,6 +211,12 @@ impl Exchange {
         }
     }
 
+    /// Call it before a summary, while data with a deadline waits for a record of `collection`. The node then knows
+    /// that it lacks one, so neither other records that arrive nor other summaries delay its request.
+    pub fn await_record(&mut self, now_ms: Ms, collection: Collection) {
+        self.differences[collection as usize].awaited_ms = now_ms;
+    }
+
     /// Returns whether a record of `collection` has just arrived, and so may be on its way to others.
     pub fn is_progressing(&self, now_ms: Ms, collection: Collection) -> bool {
         now_ms < self.differences[collection as usize].pause_end_ms
@@ -282,9 +291,9 @@ impl Exchange {
         let is_progressing = self.is_progressing(now_ms, collection);
         let difference = &mut self.differences[collection as usize];
         let elapsed_ms = now_ms - difference.asked_ms.max(start_ms);
-        if !is_prompt && now_ms - start_ms < GRACE_MS
-            || is_progressing && elapsed_ms < MAX_INTERVAL_MS << u8::from(!collection.is_urgent())
-        {
+        let may_wait = !is_prompt && now_ms - start_ms < GRACE_MS
+            || is_progressing && elapsed_ms < MAX_INTERVAL_MS << u8::from(!collection.is_urgent());
+        if may_wait && difference.awaited_ms < now_ms {
             return false;
         }
         if now_ms - difference.contention.drawn_ms > DIFFERENCE_TIMEOUT_MS {

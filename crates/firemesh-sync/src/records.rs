@@ -20,6 +20,8 @@ pub struct HeldRecord {
     pub bytes: Arc<[u8]>,
     /// True if it goes before bundles.
     pub is_urgent: bool,
+    /// True for a rotated key's certificate, without which no node can verify its unit's next bundle.
+    pub is_rotation: bool,
     /// The epoch of a hop key, or the version of a perimeter. A later one supersedes the record.
     pub version: Option<u32>,
     /// True if another record with its number was first. It is not applied or stored, and spreads so
@@ -36,6 +38,7 @@ impl HeldRecord {
             id: compute_record_id(bytes),
             bytes: bytes.into(),
             is_urgent: collection.is_urgent(),
+            is_rotation: false,
             version: None,
             is_refused: false,
             is_transient: false,
@@ -48,7 +51,11 @@ impl HeldRecord {
             Record::Certificate(certificate) if certificate.key.epoch == 0 => {
                 create(Collection::Certificates)
             }
-            Record::Certificate(_) | Record::Revocation(_) => create(Collection::Keys),
+            Record::Certificate(_) => Self {
+                is_rotation: true,
+                ..create(Collection::Keys)
+            },
+            Record::Revocation(_) => create(Collection::Keys),
             Record::HopKey(chunk) => Self {
                 is_urgent: matches!(chunk.chunk_count, Some(..=MAX_URGENT_CHUNK_COUNT)),
                 version: Some(chunk.epoch),

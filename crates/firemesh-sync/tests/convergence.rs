@@ -238,3 +238,18 @@ fn connected_nodes_converge_through_loss_restarts_and_lies() {
         );
     }
 }
+
+#[test]
+fn an_awaited_record_is_requested_while_others_still_arrive() {
+    let is_requested = |is_awaited| {
+        let (mut exchange, holder) = (Exchange::default(), UnitId(1));
+        exchange.observe_summary(0, holder, [Ordering::Greater; _]);
+        exchange.observe_progress(0, holder, Collection::Keys);
+        if is_awaited {
+            exchange.await_record(STEP_MS, Collection::Keys);
+        }
+        let mut rng = StdRng::seed_from_u64(0);
+        exchange.select_request(STEP_MS, holder, Collection::Keys, (true, 1), &mut rng)
+    };
+    assert_eq!([false, true].map(is_requested), [false, true]);
+}

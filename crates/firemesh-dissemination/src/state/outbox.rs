@@ -11,6 +11,7 @@ use firemesh_types::Slot;
 use smallvec::SmallVec;
 
 use crate::parameters::*;
+use crate::records::ROTATION_RANK;
 use crate::wire::item::Item;
 use crate::wire::parity::{MAX_UNKNOWN_SYMBOL_COUNT, MAX_WINDOW_ITEM_COUNT, count_symbols};
 
@@ -94,13 +95,15 @@ pub struct Outbox {
     /// The bytes of airtime in which records go first, and the limit of that.
     pub push_credit: f64,
     pub credit_budget: Budget,
-    /// Set from when a proof is queued until it is no longer pending. A proof does not yield.
-    pub has_proof: bool,
+    /// Set from when a preemptive item is queued until it is no longer pending. Such an item does not yield.
+    pub has_preemptive_item: bool,
 }
 
 impl Outgoing {
-    pub fn is_proof(&self) -> bool {
-        matches!(Item::decode(&self.bytes), Some(Item::Fragment(fragment)) if fragment.is_proof)
+    /// Returns whether it is a record that even an urgent bundle does not delay: a proof, or a rotated key's certificate.
+    pub fn is_preemptive(&self) -> bool {
+        !self.generation.is_live && self.rank == ROTATION_RANK
+            || matches!(Item::decode(&self.bytes), Some(Item::Fragment(fragment)) if fragment.is_proof)
     }
 }
 
@@ -163,8 +166,8 @@ impl Generation {
             .any(|frame| frame.item_ids.contains(&id))
     }
 
-    pub fn has_proof_in_batch(&self) -> bool {
-        (self.items.iter()).any(|item| item.is_proof() && self.is_in_batch(item.id))
+    pub fn has_preemptive_item_in_batch(&self) -> bool {
+        (self.items.iter()).any(|item| item.is_preemptive() && self.is_in_batch(item.id))
     }
 
     /// Returns the items of the next parity frame: the newest, as many as a listener can solve for at
@@ -346,9 +349,12 @@ impl Outbox {
                 .any(|generation| generation.is_in_batch(id))
     }
 
-    pub fn is_proof_pending(&self) -> bool {
-        self.queue.iter().any(Outgoing::is_proof)
-            || self.generations.iter().any(Generation::has_proof_in_batch)
+    pub fn is_preemptive_item_pending(&self) -> bool {
+        self.queue.iter().any(Outgoing::is_preemptive)
+            || self
+                .generations
+                .iter()
+                .any(Generation::has_preemptive_item_in_batch)
     }
 
     pub fn is_queued(&self, id: ItemId) -> bool {

@@ -83,7 +83,8 @@ enum Class {
     Bundles,
     /// Every other item, with proofs and notices.
     Records,
-    Proofs,
+    /// Proofs, and rotated keys' certificates.
+    Preemptive,
 }
 
 impl Default for Transmitter {
@@ -168,7 +169,7 @@ impl Transmitter {
         context
             .outbox
             .close_batches(context.peers.delivery_ratios, max_symbol_count);
-        let yield_ms = if context.outbox.has_proof || context.outbox.push_credit > 0.0 {
+        let yield_ms = if context.outbox.has_preemptive_item || context.outbox.push_credit > 0.0 {
             NEVER
         } else {
             self.precedence.frame_ms
@@ -254,7 +255,7 @@ impl Transmitter {
         let is_yielding = context.now_ms < self.precedence.record_ms
             || context.convergence.is_active(context.now_ms) && context.is_congested();
         let has_record_balance = self.record_budget.has_balance(context.time.now)
-            && (!is_yielding || context.outbox.has_proof);
+            && (!is_yielding || context.outbox.has_preemptive_item);
         let generations = context
             .outbox
             .generations
@@ -264,10 +265,14 @@ impl Transmitter {
             .chain(context.outbox.queue.iter().map(|item| item.generation))
             .all(|id| id.is_live)
         {
-            (context.outbox.push_credit, context.outbox.has_proof) = (0.0, false);
+            (
+                context.outbox.push_credit,
+                context.outbox.has_preemptive_item,
+            ) = (0.0, false);
             self.record_wait_start_ms = context.now_ms;
         }
-        context.outbox.has_proof = context.outbox.has_proof && context.outbox.is_proof_pending();
+        context.outbox.has_preemptive_item =
+            context.outbox.has_preemptive_item && context.outbox.is_preemptive_item_pending();
         // Records have more time than a bundle that has waited already.
         let has_urgent_bundle = context.outbox.has_work_before(
             context.now_ms + LIVE_MS - URGENT_BUNDLE_AGE_MS,
@@ -282,10 +287,10 @@ impl Transmitter {
         };
         let order = [
             (Class::Bundles, has_own_item),
-            // Notices are ahead of a proof in the queue, and must not take its turn.
+            // Notices are ahead of a preemptive item in the queue, and must not take its turn.
             (
-                Class::Proofs,
-                has_urgent_bundle && context.outbox.has_proof && has_record_turn,
+                Class::Preemptive,
+                has_urgent_bundle && context.outbox.has_preemptive_item && has_record_turn,
             ),
             (Class::Records, is_record_first),
             (Class::Bundles, has_push_balance),
@@ -313,7 +318,9 @@ impl Transmitter {
         );
         let generations = context.outbox.generations.iter().enumerate();
         let parity = (generations.filter(|(_, generation)| generation.id.is_live == is_live))
-            .filter(|(_, generation)| class != Class::Proofs || generation.has_proof_in_batch())
+            .filter(|(_, generation)| {
+                class != Class::Preemptive || generation.has_preemptive_item_in_batch()
+            })
             .filter_map(|(index, generation)| {
                 let (due_ms, count) = generation.get_due_parity(ratios, max_count)?;
                 Some((due_ms, generation.get_deadline_ms(), index, count))
@@ -338,8 +345,9 @@ impl Transmitter {
             1
         };
 
-        let is_selected =
-            |item: &Outgoing| item.rank <= max_rank && (class != Class::Proofs || item.is_proof());
+        let is_selected = |item: &Outgoing| {
+            item.rank <= max_rank && (class != Class::Preemptive || item.is_preemptive())
+        };
         if !is_parity_first {
             let limit = match context.peers.get_unsensed_loss() < CODED_LOSS {
                 true => room,
@@ -682,6 +690,7 @@ mod tests {
     use firemesh_replica::item::ItemId;
 
     use super::*;
+    use crate::records::ROTATION_RANK;
     use crate::state::outbox::GenerationId;
     use crate::testing::{ITEM_ID, SLOT, SLOT_MS, create_context, set_slot_age};
     use crate::wire::item::encode_fragments;
@@ -759,8 +768,18 @@ mod tests {
             let fragment = encode_fragments(is_proof, &[1; 300], FRAGMENT_BYTES).remove(0);
             member.queue_item(ITEM_ID + 2, fragment, false);
             let outbox = &mut member.context.outbox;
-            (outbox.has_proof, outbox.push_credit) = (had_proof, 1000.0);
+            (outbox.has_preemptive_item, outbox.push_credit) = (had_proof, 1000.0);
             assert_eq!(member.send_frame(), !is_proof, "had_proof = {had_proof}");
+        }
+    }
+
+    #[test]
+    fn a_rotated_certificate_goes_before_a_bundle_that_has_waited() {
+        for (rank, is_bundle_first) in [(ROTATION_RANK, false), (ROTATION_RANK + 1, true)] {
+            let mut member = Member::new([1.0, 0.1], 40);
+            let fragment = encode_fragments(false, &[1; 300], FRAGMENT_BYTES).remove(0);
+            (member.context).queue_record_item(fragment.into(), rank, true);
+            assert_eq!(member.send_frame(), is_bundle_first, "rank = {rank}");
         }
     }
 
@@ -772,7 +791,7 @@ mod tests {
         let fragment = encode_fragments(true, &[1; 600], FRAGMENT_BYTES).remove(0);
         member.queue_item(proof_id, fragment, false);
         let outbox = &mut member.context.outbox;
-        (outbox.has_proof, outbox.push_credit) = (true, 5000.0);
+        (outbox.has_preemptive_item, outbox.push_credit) = (true, 5000.0);
         assert!(!member.send_frame());
         assert!(
             !member.context.outbox.is_queued(proof_id),

@@ -7,7 +7,7 @@ use firemesh_dissemination::wire::item::NOTICE_OVERHEAD_BYTES;
 use firemesh_log::{Bundle, CodecError, Run, Verdict};
 use firemesh_replica::item::{decode_report_item, split_bundle_item};
 use firemesh_replica::ledger::Comparison;
-use firemesh_types::UnitId;
+use firemesh_types::{KeyId, UnitId};
 
 use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, Source, add_reports, is_useful_report};
@@ -21,6 +21,8 @@ const SMALL_MEMBER_COUNT: usize = 4;
 const UNPLANNED_COST: f64 = 5.0;
 const OLD_BUNDLE_COST: f64 = 20.0;
 const MAX_WAITING_COUNT: usize = 256;
+/// A certificate is pushed at about the time of its key's first bundle, so it may follow within this time.
+const CERTIFICATE_WAIT_MS: Ms = 100;
 const MAX_JOB_MEMBER_COUNT: usize = 1500;
 
 #[derive(Default)]
@@ -31,8 +33,8 @@ pub struct Intake {
     is_complete: bool,
     verifying: Vec<Received>,
     pacer: VerificationPacer,
-    /// The bundles with a key whose certificate has not arrived.
-    blocked: Vec<(Received, Ms)>,
+    /// The bundles with a key whose certificate has not arrived, each with its time of arrival and that key.
+    blocked: Vec<(Received, Ms, KeyId)>,
     /// Small bundles that wait for a collector's bundle to supersede them, each until its time.
     deferred: Vec<(Received, Ms)>,
     /// The replica's, when the waiting bundles arrived, and when those in `verifying` did.
@@ -63,9 +65,9 @@ impl Intake {
                 }
                 context.store.insert(context.now_ms, item.id, &item.bytes);
                 self.blocked
-                    .retain(|(_, received_ms)| context.now_ms - received_ms < LIVE_MS);
+                    .retain(|(_, received_ms, _)| context.now_ms - received_ms < LIVE_MS);
                 if self.blocked.len() < MAX_WAITING_COUNT {
-                    self.blocked.push((item, context.now_ms));
+                    self.blocked.push((item, context.now_ms, key));
                 }
                 return;
             }
@@ -174,12 +176,24 @@ impl Intake {
         }
     }
 
+    /// Returns whether a bundle waits for a live unit's rotated certificate, whose push this node has missed.
+    /// A unit that returns after a partition has more time, and the channel is full then.
+    pub fn is_awaiting_rotation(&self, context: &Context) -> bool {
+        let cutoff = context.timing.get_silence_cutoff(context.time.slot);
+        self.blocked.iter().any(|(_, received_ms, key)| {
+            key.epoch > 0
+                && (CERTIFICATE_WAIT_MS..LIVE_MS).contains(&(context.now_ms - received_ms))
+                && (context.replica.ledger.get_head(key.unit))
+                    .is_some_and(|head| head.slot >= cutoff)
+        })
+    }
+
     /// Call it when a certificate may have arrived.
     pub fn retry_blocked(&mut self, context: &mut Context) {
         self.drop_items_after_jump(context);
-        for (item, received_ms) in std::mem::take(&mut self.blocked) {
+        for (item, received_ms, _) in std::mem::take(&mut self.blocked) {
             match context.decode_bundle(split_bundle_item(&item.bytes).1) {
-                Err(CodecError::UnknownKey(_)) => self.blocked.push((item, received_ms)),
+                Err(CodecError::UnknownKey(key)) => self.blocked.push((item, received_ms, key)),
                 _ => self.add_bundle(context, item, true),
             }
         }
@@ -188,8 +202,8 @@ impl Intake {
     /// A bundle that has waited across a jump of the time has the wrong age offset.
     fn drop_items_after_jump(&mut self, context: &mut Context) {
         if std::mem::replace(&mut self.jump_count, context.replica.jump_count) != self.jump_count {
-            let waiting =
-                (self.blocked.drain(..).chain(self.deferred.drain(..))).map(|(item, _)| item);
+            let blocked = self.blocked.drain(..).map(|(item, ..)| item);
+            let waiting = blocked.chain(self.deferred.drain(..).map(|(item, _)| item));
             for item in waiting.chain(self.pending.drain(..).map(|(item, _)| item)) {
                 context.store.remove(item.id);
             }

@@ -119,6 +119,11 @@ impl Reconciler {
         ordering
     }
 
+    /// Call it before a digest, while a bundle waits for a rotated key's certificate.
+    pub fn await_rotation(&mut self, context: &Context) {
+        (self.requests.exchange).await_record(context.now_ms, Collection::Keys);
+    }
+
     /// Takes the claimed sender of a frame that no held certificate confirms. Returns when to poll.
     pub fn observe_unverified_sender(&mut self, context: &Context, unit: UnitId) -> Ms {
         self.status.observe_unverified_sender(context, unit)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use firemesh_dissemination::context::Context;
+use firemesh_dissemination::records::ROTATION_RANK;
 use firemesh_link::budget::Budget;
 use firemesh_link::radio::Ticket;
 use firemesh_log::compress_record;
@@ -33,8 +34,8 @@ const KEY_RESERVE_FRACTION: f64 = 0.9;
 const PUSH_SHARE: f64 = 0.35;
 const PUSH_BURST_S: f64 = 0.2;
 const SUBMISSION_COST_FACTOR: f64 = 3.0;
-/// The lowest rank in the outbox.
-const URGENT_RANK: u32 = 100;
+/// Records of this rank or a lower one have a deadline.
+const URGENT_RANK: u32 = ROTATION_RANK + 1;
 /// The outbox holds this much of a rank at most, so that a later, more urgent record overtakes the rest.
 const MAX_OUTBOX_BYTES: usize = 2400;
 const MAX_QUEUE_LENGTH: usize = 256;
@@ -106,6 +107,7 @@ const CERTIFICATE_RANK: u32 = URGENT_RANK + 1 + Collection::Certificates as u32;
 
 fn get_rank(record: &HeldRecord) -> u32 {
     match record.is_urgent {
+        true if record.is_rotation => ROTATION_RANK,
         true => URGENT_RANK,
         false => URGENT_RANK + 1 + record.collection as u32,
     }
@@ -292,8 +294,10 @@ impl Sender {
                     || self.reserve_budget.get_fill_fraction() > KEY_RESERVE_FRACTION);
             let has_push_airtime = self.push_budget.has_balance(now);
             let is_allowed = |queued: &Queued| match queued.is_answer {
-                true => has_answer_airtime || [URGENT_RANK, HEAD_RANK].contains(&queued.rank),
-                false => has_push_airtime || queued.rank == URGENT_RANK,
+                true => {
+                    has_answer_airtime || queued.rank <= URGENT_RANK || queued.rank == HEAD_RANK
+                }
+                false => has_push_airtime || queued.rank <= URGENT_RANK,
             };
             let index = self.queue.iter().position(is_allowed);
             let max_rank = index.map_or(u32::MAX, |index| self.queue[index].rank);
@@ -312,13 +316,13 @@ impl Sender {
                 ..
             } = self.queue.remove(index);
             // Bundles wait for a live unit's certificate, and a push that is sent late only repeats the next round's.
-            let is_before_bundles = rank == URGENT_RANK || rank == CERTIFICATE_RANK && !is_answer;
+            let is_before_bundles = rank <= URGENT_RANK || rank == CERTIFICATE_RANK && !is_answer;
             let length = context.queue_record_item(item, rank, is_before_bundles);
             match is_answer {
-                true if rank != URGENT_RANK && rank != HEAD_RANK => {
+                true if rank > URGENT_RANK && rank != HEAD_RANK => {
                     self.charge_answer(length, false)
                 }
-                false if rank != URGENT_RANK => self.push_budget.charge(length as f64),
+                false if rank > URGENT_RANK => self.push_budget.charge(length as f64),
                 _ => {}
             }
         }
@@ -336,7 +340,7 @@ impl Sender {
         self.backlog.retain(|_, expiry_ms| now_ms < *expiry_ms);
         let is_ready = |&(&(rank, _, id), &expiry_ms): &(&Order, &Ms)| {
             (is_on_duty || expiry_ms == Ms::MAX)
-                && (rank == URGENT_RANK || self.push_budget.is_positive())
+                && (rank <= URGENT_RANK || self.push_budget.is_positive())
                 && !replica.is_record_withheld(id)
         };
         let candidates = self
