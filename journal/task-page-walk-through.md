@@ -2,8 +2,8 @@
 
 ## Problem
 
-A page that its author has run can still depend on what the author knows. So a second reader followed the task pages, and decoded real traffic from [Formats](../docs/formats.md).
-That reader was a model, and had read the protocol's source but not the pages' drafts. No person has tried either.
+A page that its author has run can still depend on what the author knows. So a reader who had not written the task pages followed them. It was a model, and knew the protocol's source.
+It had written [Formats](../docs/formats.md), and checked that page against real traffic. No person has tried either.
 
 ## The task pages
 
@@ -29,7 +29,7 @@ Not followed: installing the package, the steps "in the field", and the range me
 
 ## The formats
 
-A Python decoder of about 300 lines, written after the page, read 7,607 frames and the files of eight real nodes at 30% loss. They had a partition, an emergency, a perimeter, a late enrolment, a clone and a revocation.
+A Python decoder of 256 lines, which shares no code with firemesh, read 7,607 frames and the files of eight real nodes at 30% loss. They had a partition, an emergency, a perimeter, a late enrolment, a clone and a revocation.
 It needed no correction of the page.
 
 | Checked | Count |
