@@ -13,3 +13,6 @@
 
 **Cost.** An insider's false count withholds its neighbours' all-clear, as its false perimeter version could before. It hides no alert.
 A node that has been in contact for 10 s, and holds more messages than a neighbour, learns of that neighbour's only once the counts are equal.
+
+In one run each on real processes, every fifth node was polled once a second. In `demo-60`, with an emergency, an order and a restart, none was `catching_up` after the first 12 s.
+In `evacuation-60`, which has a flooder of messages, most were for 9 s around the partition and the first emergencies, and one or two at a time for 24 s more.
