@@ -56,6 +56,9 @@ impl Program {
 impl Drop for Program {
     fn drop(&mut self) {
         let _ = self.0.kill().and_then(|()| self.0.wait());
+        if let Some(stderr) = self.0.stderr.take().filter(|_| thread::panicking()) {
+            eprintln!("{}", std::io::read_to_string(stderr).unwrap_or_default());
+        }
     }
 }
 
@@ -98,16 +101,24 @@ fn wait_for_nodes(directory: &TempDir, up_count: usize) -> Vec<NodeEntry> {
 /// Returns the state letter of the node's process, unless it has exited.
 fn get_process_state(node: &NodeEntry) -> Option<char> {
     let statistics = fs::read_to_string(format!("/proc/{}/stat", node.pid?)).ok()?;
-    statistics
-        .rsplit(") ")
-        .next()?
-        .chars()
-        .next()
-        .filter(|&state| state != 'Z')
+    let fields = Vec::from_iter(statistics.rsplit(") ").next()?.split(' '));
+    // The other threads of a zombie still hold its port and its directory's lock.
+    let (state, thread_count) = (fields[0].chars().next()?, fields[17]);
+    (state != 'Z' || thread_count != "1").then_some(state)
 }
 
 fn count_live_processes(nodes: &[NodeEntry]) -> usize {
     nodes.iter().filter_map(get_process_state).count()
+}
+
+/// Kills machine 1. Its nodes die a moment later, and no node survives a power cut to meet its successor.
+fn cut_power(machine: Program, nodes: &[NodeEntry]) {
+    drop(machine);
+    wait_until("the nodes of machine 1 have exited", || {
+        (nodes.iter().filter(|node| node.machine == 1))
+            .all(|node| get_process_state(node).is_none())
+            .then_some(())
+    });
 }
 
 fn list_api_urls(nodes: &[NodeEntry]) -> Vec<&String> {
@@ -268,7 +279,7 @@ fn run_survives_a_machine_that_restarts_and_one_that_pauses() {
     );
 
     thread::sleep(Duration::from_secs(7));
-    drop(restarted);
+    cut_power(restarted, &first_nodes);
     wait_for_nodes(&directory, 6);
     let restarted = join_run(1);
     let nodes = wait_for_nodes(&directory, 9);
@@ -329,9 +340,9 @@ fn three_nets_stay_joined_through_the_power_cut_of_a_machine() {
         start_scenario(scenario, &format!("--listen {address} --machine-count 2"));
     let arguments = format!("join {address} --machine-index 1 --state-directory machine-1");
     let machine = Program::start(directory.path(), &arguments);
-    wait_for_nodes(&directory, 15);
+    let nodes = wait_for_nodes(&directory, 15);
     thread::sleep(Duration::from_secs(11));
-    drop(machine);
+    cut_power(machine, &nodes);
     wait_for_nodes(&directory, 8);
     let machine = Program::start(directory.path(), &arguments);
     wait_for_nodes(&directory, 15);
