@@ -45,6 +45,23 @@ fn first_start_with_the_wrong_keys_loses_nothing() {
     assert!(restored_records == records && !segments.is_empty());
 }
 
+#[test]
+fn damaged_file_ends_are_not_taken_for_another_incident() {
+    let (directory, roster, _) = prepare_directory();
+    fs::remove_file(directory.path().join("records")).unwrap();
+    for entry in fs::read_dir(directory.path()).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("history-") {
+            let mut bytes = fs::read(entry.path()).unwrap();
+            // The last bundle still decodes, and its signature is invalid.
+            let index = bytes.len() - 20;
+            bytes[index] ^= 1;
+            fs::write(entry.path(), bytes).unwrap();
+        }
+    }
+    let state = StateDirectory::open_for_incident(directory.path(), &roster, verify_contents, None);
+    assert_eq!(state.unwrap().stored.history_segments.len(), 3);
+}
+
 /// No write succeeds while the reserve holds the last space.
 struct FullDisk {
     reserve_file: PathBuf,

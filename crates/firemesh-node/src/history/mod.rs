@@ -84,7 +84,7 @@ pub enum PointTrust {
 /// Segments that are verified together. Each batch costs a few more signature checks, and holds
 /// the bundles of four minutes.
 const BATCH_SEGMENT_COUNT: usize = 24;
-/// Segments from which one bundle each tells whose history a directory holds.
+/// Segments whose first and last bundles tell whose history a directory holds.
 const SAMPLE_COUNT: usize = 8;
 /// An update is stored within this time of its slot, unless it was pulled after a gap.
 const ARRIVAL_MS: UnixMs = 20_000;
@@ -143,7 +143,11 @@ impl<'a> HistoryReader<'a> {
         let segments = list_segments(self.state_directory).ok()?;
         let files = (segments.iter().rev().take(SAMPLE_COUNT))
             .filter_map(|segment| segment.read_bytes(self.state_directory).ok());
-        let bundles = files.filter_map(|file| decode_bundles(&file, &self.directory).pop());
+        // The last bundle is the one that a torn write damages, so it cannot decide alone.
+        let bundles = files.flat_map(|file| {
+            let mut bundles = decode_bundles(&file, &self.directory).into_iter();
+            bundles.next().into_iter().chain(bundles.next_back())
+        });
         let job = VerifyJob {
             bundles: bundles.collect(),
             weight_seed: self.weight_seed,
