@@ -18,6 +18,7 @@ from .incident.air import Channel
 from .incident.commands import join_incident, record_incident
 from .incident.plan import create_plan
 from .incident.script import create_incident_script, draw_soak_script
+from .messages.random_schedule import run_random_messages
 from .messages.schedule import run_message_faults
 from .mutations import check_mutations
 from .record import Recorder, create_file
@@ -83,6 +84,8 @@ def write_record(recorder: Recorder, arguments: argparse.Namespace) -> None:
     fleet = Fleet(binary, directory, recorder, arguments.loss, arguments.seed)
     if arguments.command == "faults":
         run_every_fault(fleet, arguments.unit_count)
+    elif arguments.command == "messages" and arguments.random_s:
+        run_random_messages(fleet, arguments.unit_count, arguments.random_s)
     elif arguments.command == "messages":
         run_message_faults(fleet, arguments.unit_count)
     elif arguments.command == "backhaul":

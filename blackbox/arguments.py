@@ -61,6 +61,9 @@ def create_parser() -> argparse.ArgumentParser:
     faults = commands.add_parser("faults", help="apply every fault once to a small fleet")
     combined = commands.add_parser("combined", help="apply faults together to a small fleet")
     messages = commands.add_parser("messages", help="send messages under faults to a small fleet")
+    messages.add_argument(
+        "--random-s", type=int, help="send random messages and zones under random faults this long"
+    )
     backhaul = commands.add_parser("backhaul", help="send messages and zones between two nets")
     upgrade = commands.add_parser("upgrade", help="upgrade a small fleet of the previous release")
     upgrade.add_argument("--previous-binary", type=parse_path, required=True)

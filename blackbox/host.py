@@ -161,7 +161,7 @@ class Host:
         if disk == "damaged":
             # A node that has just restarted on an empty disk may not have made the directory yet.
             for path in sorted(device.state_directory.glob("*")):
-                if path.name != "version":
+                if path.name != "version" and path.is_file():
                     content = path.read_bytes()
                     length = self.random.randint(0, len(content))
                     path.write_bytes(content[:length] + self.random.randbytes(200))

@@ -132,7 +132,7 @@ class MessageChecker:
                 self.zone_last_shown_ms[key] = view["time_ms"]
                 end_ms = zone["time_ms"] + zone["lifetime_ms"] + EXPIRY_TOLERANCE_MS
                 self.record_result("zone", view, view["sent_ms"] < end_ms, f"shows expired {kind}")
-                if alert[0] and alert[1] in view["positioned_ids"]:
+                if alert[0] and self.is_zone_alert_due(view, zone["inside_unit_id"]):
                     self.record_result("zone", view, alert in view["alerts"], f"lacks {alert}")
             # The zone may arrive between the requests of one view.
             if view["sent_ms"] <= self.zone_last_shown_ms.get(key, NEVER_MS) + CLEAR_DELAY_MS:
@@ -140,6 +140,14 @@ class MessageChecker:
         for alert in view["alerts"]:
             if alert[0] in ALERTS_BY_ZONE_KIND.values():
                 self.record_result("zone", view, alert in allowed_alerts, f"has the false {alert}")
+
+    def is_zone_alert_due(self, view: Event, unit_id: int) -> bool:
+        """A stood-down unit has the alert only while its positions arrive."""
+        states = {each[2] for each in view["claims"] if each[:2] == ["duty", unit_id]}
+        start_ms = view["sent_ms"] - CATCH_UP_DEADLINE_MS
+        peers = self.world.get_component(view["device"], start_ms, view["time_ms"])
+        is_reporting = self.world.holders[unit_id][0] in peers
+        return unit_id in view["positioned_ids"] and (states <= {"on_duty"} or is_reporting)
 
     def is_due(self, view: Event, message: Event) -> bool:
         observer, now_ms = view["device"], view["sent_ms"]

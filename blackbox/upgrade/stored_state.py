@@ -2,6 +2,8 @@
 
 import hashlib
 import json
+from contextlib import suppress
+from http.client import HTTPException
 
 from ..authority import Authority
 from ..client import fetch_body, fetch_object
@@ -28,12 +30,10 @@ def fetch_facts(device: Device, silent_ids: list[int]) -> Facts:
         ],
         "marked keys": status["marked_keys"],
         "proofs": [
-            hashlib.sha256(fetch_body(device.port, f"/v1/units/{unit['id']}/proof")).hexdigest()
-            for unit in units
-            if unit["trust"] == "untrusted"
+            fetch_proof_hash(device, unit["id"]) for unit in units if unit["trust"] == "untrusted"
         ],
         "hop key": [status["mesh"]["hop_key_epoch"]],
-        "perimeter": [perimeter.get("geometry"), status["perimeter"]["version"]],
+        "perimeter": [perimeter.get("geometry"), (status["perimeter"] or {}).get("version")],
         "alerts": [
             [alert["kind"], alert["unit_ids"]]
             for alert in report["alerts"] or []
@@ -41,6 +41,12 @@ def fetch_facts(device: Device, silent_ids: list[int]) -> Facts:
         ],
     }
     return {name: {json.dumps(item) for item in items} for name, items in facts.items()}
+
+
+def fetch_proof_hash(device: Device, unit_id: int) -> str | None:
+    with suppress(HTTPException):
+        return hashlib.sha256(fetch_body(device.port, f"/v1/units/{unit_id}/proof")).hexdigest()
+    return None
 
 
 def export_facts(authority: Authority, device: Device, callsigns: list[str]) -> Facts:
