@@ -140,7 +140,7 @@ impl CoverageIndex {
             .count()
     }
 
-    /// Returns the number of units in each slot: that the node holds,, and that it holds then or later.
+    /// Returns the number of units in each slot: that the node holds, and that it holds then or later.
     pub fn count_units(&self) -> [RangeCounter; 2] {
         let lasts = self.intervals.iter().filter_map(|held| held.last());
         [
@@ -213,6 +213,18 @@ mod tests {
             let expected = std::iter::once(contact_end..200).chain(is_reopened.then_some(20..80));
             assert_eq!(index.take_gaps(), Vec::from_iter(expected));
         }
+    }
+
+    #[test]
+    fn a_gap_is_reported_after_an_outage_of_a_year() {
+        let mut index = create_index(2, |unit| unit == 0);
+        for unit in [0, 1] {
+            index.insert_run(UnitId(unit), 63_000_000..63_000_010, 1, true);
+        }
+        assert_eq!(
+            index.take_gaps(),
+            [100..63_000_000, 100..63_000_000, 20..80]
+        );
     }
 
     #[test]

@@ -170,7 +170,6 @@ fn delays_deafness_and_every_kind_apply_to_real_processes() {
         name = "devices"
         warmup_s = 8
         duration_s = 14
-        informational = ["delivery"]
         channel = { latency_ms = [150, 170], batch_interval_ms = 50 }
         event = [{ at_s = 0, action = "deafen", group = "deaf", duration_s = 20 }]
         group = [
@@ -186,14 +185,6 @@ fn delays_deafness_and_every_kind_apply_to_real_processes() {
     // Five origins and five observers, four of which are both, in the slots from 8 s to 11 s.
     let pair_count = report["promises"]["delivery"]["checked"].as_u64().unwrap();
     assert!([6 * 21, 7 * 21].contains(&pair_count), "{report}");
-    // `a_deaf_crew_is_shown_by_every_node` covers the deaf origin.
-    let late_origins = report["late_pairs"]["top_origins"].as_array().unwrap();
-    assert!(
-        late_origins
-            .iter()
-            .all(|origin| origin["callsign"] == "deaf-2"),
-        "{report}"
-    );
     assert!(
         report["latency_ms"]["p50"].as_u64().unwrap() > 150,
         "{report}"

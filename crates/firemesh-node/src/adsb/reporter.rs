@@ -217,7 +217,7 @@ mod tests {
     fn hearers_settle_on_one_reporter_and_replace_it_before_its_track_ends() {
         for (hearer_count, seed) in [2, 30, 600]
             .into_iter()
-            .flat_map(|count| (1..6).map(move |seed| (count, seed)))
+            .flat_map(|count| (0..6).map(move |seed| (count, seed)))
         {
             let reports = simulate_hearers(hearer_count, seed);
             for period_ms in [20_000..30_000, 50_000..60_000] {

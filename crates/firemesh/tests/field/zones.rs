@@ -193,7 +193,10 @@ fn tak_client_draws_moves_and_deletes_a_hazard_and_needs_a_setting_for_a_safety_
         id.as_str().unwrap()
     )));
     client.send_text(&format_circle("third", "DZ 2", 100));
-    wait_for_zones(&base, &["DZ 1", "DZ 2"]);
+    // A drawing gets no confirmation, and its node lists it before it is on the disk.
+    for node in [&base, &charlie] {
+        wait_for_zones(node, &["DZ 1", "DZ 2"]);
+    }
 
     drop(base);
     let config = format!(
@@ -201,10 +204,7 @@ fn tak_client_draws_moves_and_deletes_a_hazard_and_needs_a_setting_for_a_safety_
         receiver.format_config()
     );
     let base = fleet.start_configured_node(BASE_DIRECTORY, &config);
-    // Its neighbour's time suffices to show units, and not to sign a zone.
-    wait_until("the node signs", STARTUP_TIMEOUT, || {
-        (base.get_mesh_status("signing") == "signing").then_some(())
-    });
+    base.wait_until_live("Charlie");
     let mut client = CotClient::connect(&base);
     client.send_text(&(format_circle("first", "DZ 1", 50) + &format_circle("second", "SZ 1", 200)));
     wait_for_zones(&charlie, &["SZ 1", "DZ 2", "DZ 1"]);
