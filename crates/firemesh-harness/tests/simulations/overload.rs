@@ -144,3 +144,28 @@ fn a_node_that_restarts_under_overload_shows_no_older_update() {
         );
     }
 }
+
+/// Known issue "Emergencies on an overloaded slow channel".
+#[test]
+#[should_panic(expected = "an emergency is late")]
+fn emergencies_cross_six_hops_of_an_overloaded_slow_channel_in_time() {
+    let report = simulate_text(
+        r#"
+        name = "test"
+        duration_s = 55
+        channel = { radio = "ip", bitrate_bps = 330_000 }
+        jammer = [{ pattern = "random", loss = 0.4 }]
+        group = [
+            { name = "crews", kind = "crew", count = 86, layout = { shape = "line", from_m = [-24000, 0], to_m = [24000, 0] } },
+            { name = "repeaters", kind = "repeater", count = 7, layout = { shape = "line", from_m = [-24000, 0], to_m = [24000, 0] } },
+        ]
+        event = [
+            { at_s = 25, action = "emergency", group = "crews", count = 1 },
+            { at_s = 35, action = "emergency", group = "crews", count = 1 },
+            { at_s = 45, action = "emergency", group = "crews", count = 1 },
+        ]"#,
+    );
+    assert_only_known_violations(&report, &[LateUpdate, Clause::LateMessage]);
+    let late_count = report.promises[&Promise::Messages].violations;
+    assert_eq!(late_count, 0, "an emergency is late");
+}
