@@ -371,7 +371,9 @@ impl EventLoop {
                 Output::Transmit {
                     frame, frame_type, ..
                 } => {
-                    self.sent_airtime.count_frame(&frame);
+                    if self.radio.is_present() {
+                        self.sent_airtime.count_frame(&frame);
+                    }
                     self.queued_frame_count += 1;
                     self.radio.transmit(frame, frame_type);
                 }

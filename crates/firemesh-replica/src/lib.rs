@@ -18,5 +18,5 @@ mod replica;
 mod storage;
 pub mod timing;
 
-pub use replica::{RecordError, Replica, ReplicaBoot};
+pub use replica::{RecordError, Replica, ReplicaBoot, report_health};
 pub use storage::{Output, StateFile, StoredState};

@@ -152,3 +152,10 @@ fn bad_arguments_are_refused_with_their_cause() {
         assert!(code == 2 && error.contains(cause), "{arguments:?}: {error}");
     }
 }
+
+#[test]
+fn grounded_fleet_of_drones_is_not_reported_as_sufficient() {
+    let scenario = VALLEY.replace(r#"kind = "crew""#, r#"kind = "drone""#);
+    let (code, _, error) = run_plan(&scenario, &["--grounded"]);
+    assert!(code == 2 && error.contains("no unit is left"), "{error}");
+}

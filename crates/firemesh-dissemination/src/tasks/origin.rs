@@ -6,6 +6,7 @@
 use firemesh_link::radio::Ticket;
 use firemesh_log::{VerifiedBundle, encode_bundle};
 use firemesh_replica::item::encode_bundle_item;
+use firemesh_replica::report_health;
 use firemesh_types::{FrameType, Slot, UnitId};
 use rand::Rng;
 
@@ -307,12 +308,13 @@ impl Origin {
             return;
         };
         self.decided_slot = slot;
-        // Out of range, no bundle returns the run, and no other node records the unit's path.
+        // Out of range, no bundle returns the run, so the node takes its path and its health from here.
         (context.replica.history).append_to_segment(
             slot,
             &encode_bundle(&bundle),
             &mut context.outputs,
         );
+        report_health(&bundle.runs()[0], &mut context.outputs);
         let last = self.run.take();
         self.was_last_bundled = last
             .as_ref()

@@ -31,6 +31,10 @@ impl Radio for AbsentRadio {
         }
     }
 
+    fn is_present(&self) -> bool {
+        false
+    }
+
     fn may_relay(&self) -> bool {
         false
     }

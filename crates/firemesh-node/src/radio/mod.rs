@@ -40,6 +40,11 @@ impl RadioConfig {
 pub trait Radio {
     fn get_profile(&self) -> RadioProfile;
 
+    /// Returns false if the node has no radio, so that its frames take no airtime.
+    fn is_present(&self) -> bool {
+        true
+    }
+
     /// Returns false for a radio that floods frames by itself.
     fn may_relay(&self) -> bool {
         true

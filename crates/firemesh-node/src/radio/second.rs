@@ -2,6 +2,7 @@
 
 use std::io;
 
+use firemesh_log::fold_callsign;
 use firemesh_proto::{Input, Output, Protocol};
 use firemesh_types::{LinkId, Monotonic, SecondRadioStatus};
 use serde::Deserialize;
@@ -57,9 +58,9 @@ impl SecondRadioConfig {
         Ok(())
     }
 
-    /// Certificates hold the name in lower case.
+    /// Returns the name as certificates hold it.
     pub(crate) fn get_net(&self) -> Option<String> {
-        Some(self.net.trim().to_lowercase()).filter(|net| !net.is_empty())
+        Some(fold_callsign(self.net.trim())).filter(|net| !net.is_empty())
     }
 }
 
@@ -142,5 +143,18 @@ impl SecondRadio {
         status.heard_airtime_fraction = self.heard_airtime.take_fraction(now);
         (status.dropped_frames)
             .insert("undecryptable".into(), self.radio.get_undecryptable_count());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn net_matches_the_certificates_in_any_case_and_unicode_form() {
+        for (text, expected) in [(" SU\u{308}D ", Some("s\u{fc}d")), (" ", None)] {
+            let config: SecondRadioConfig = toml::from_str(&format!("net = '{text}'")).unwrap();
+            assert_eq!(config.get_net().as_deref(), expected);
+        }
     }
 }

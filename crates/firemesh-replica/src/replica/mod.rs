@@ -26,6 +26,7 @@ use rand::Rng;
 use self::message_handling::Messages;
 pub use self::record_handling::RecordError;
 use self::record_store::RecordStore;
+pub use self::run_extensions::report_health;
 use self::stored_heads::StoredHeads;
 use crate::directory::Directory;
 use crate::history::History;

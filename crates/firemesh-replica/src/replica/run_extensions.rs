@@ -5,6 +5,24 @@ use firemesh_types::{FeedEvent, HealthReport, Monotonic, Trust};
 
 use crate::{Output, Replica};
 
+/// Publishes the health report of `run`, if it has one.
+pub fn report_health(run: &Run, outputs: &mut Vec<Output>) {
+    if let Some(preamble) = &run.preamble
+        && let Some(health) = preamble.extension.health
+    {
+        let survey = preamble.survey.clone().unwrap_or_default();
+        let report = HealthReport {
+            key: run.certificate.key,
+            sequence: run.updates[0].slot(),
+            health,
+            net: run.certificate.net.clone(),
+            range_codes: survey.range_codes,
+            unheard: survey.unheard,
+        };
+        outputs.push(Output::Feed(FeedEvent::HealthReported(Box::new(report))));
+    }
+}
+
 impl Replica {
     /// `run` is under its unit's current key.
     pub(super) fn observe_extension(
@@ -18,17 +36,8 @@ impl Replica {
             return;
         };
         let (key, extension) = (run.certificate.key, &preamble.extension);
-        if let Some(health) = extension.health.filter(|_| !is_outdated) {
-            let survey = preamble.survey.clone().unwrap_or_default();
-            let report = HealthReport {
-                key,
-                sequence: run.updates[0].slot(),
-                health,
-                net: run.certificate.net.clone(),
-                range_codes: survey.range_codes,
-                unheard: survey.unheard,
-            };
-            outputs.push(Output::Feed(FeedEvent::HealthReported(Box::new(report))));
+        if !is_outdated {
+            report_health(run, outputs);
         }
         for receipt in &extension.receipts {
             if self.directory.get_known_trust(key) == Trust::Trusted {

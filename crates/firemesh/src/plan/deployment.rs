@@ -7,9 +7,11 @@ use firemesh_dissemination::plan::{Graph, Topology};
 use firemesh_harness::fleet::{format_callsign, to_certified_kind};
 use firemesh_harness::layout::{build_topology, iter_unit_groups};
 use firemesh_harness::scenario::{Group, Scenario};
+use firemesh_log::fold_callsign;
 use firemesh_node::api::Picture;
+use firemesh_node::api::fleet::Fleet;
 use firemesh_node::api::topology::{self, LiveTopology};
-use firemesh_types::{Fix, LinkModel, RadioProfile, UnitKind};
+use firemesh_types::{Fix, LinkModel, RadioProfile, UnitId, UnitKind};
 
 use crate::remote::{NodeClient, parse_response};
 
@@ -38,7 +40,8 @@ pub fn to_fix([latitude_deg, longitude_deg]: [f64; 2]) -> anyhow::Result<Fix> {
 impl Deployment {
     /// Takes every unit of the net at its start position, and ignores events.
     pub fn from_scenario(scenario: &Scenario, net: Option<&str>) -> anyhow::Result<Self> {
-        let net = select_net(scenario, net)?;
+        let names = scenario.groups.iter().filter_map(Group::get_net_name);
+        let net = select_net(&names.collect(), net)?;
         let units = iter_unit_groups(scenario).enumerate();
         let mut deployment = Self {
             topology: build_topology(scenario, 0.0),
@@ -63,8 +66,11 @@ impl Deployment {
         Ok(deployment)
     }
 
-    pub fn fetch(client: &NodeClient) -> anyhow::Result<Self> {
-        let picture = parse_response(&client.get("/v1/picture")?)?;
+    pub fn fetch(client: &NodeClient, net: Option<&str>) -> anyhow::Result<Self> {
+        let mut picture: Picture = parse_response(&client.get("/v1/picture")?)?;
+        let other_units = list_other_units(&parse_response(&client.get("/v1/fleet")?)?, net)?;
+        (picture.units).retain(|unit| !other_units.contains(&unit.id));
+        (picture.units_without_position).retain(|unit| !other_units.contains(&unit.id));
         Self::from_picture(&picture, &parse_response(&client.get("/v1/links")?)?)
     }
 
@@ -124,12 +130,26 @@ impl Deployment {
     }
 }
 
-fn select_net<'a>(scenario: &'a Scenario, name: Option<&str>) -> anyhow::Result<&'a str> {
-    let names = BTreeSet::from_iter(scenario.groups.iter().filter_map(Group::get_net_name));
+/// Returns the units whose health reports name another net, or no radio. A unit without a report may be on any net.
+fn list_other_units(fleet: &Fleet, net: Option<&str>) -> anyhow::Result<BTreeSet<UnitId>> {
+    let unit_nets = Vec::from_iter(fleet.units.iter().filter_map(|unit| {
+        let report = unit.report.as_ref()?;
+        let name = report.net.as_deref().unwrap_or_default();
+        Some((unit.id, report.neighbour_count.map(|_| name)))
+    }));
+    let names = BTreeSet::from_iter(unit_nets.iter().filter_map(|(_, name)| *name));
+    let net = match net.map(|name| fold_callsign(name.trim())) {
+        None if names.is_empty() => "",
+        name => select_net(&names, name.as_deref())?,
+    };
+    let others = unit_nets.iter().filter(|(_, name)| *name != Some(net));
+    Ok(others.map(|(id, _)| *id).collect())
+}
+
+fn select_net<'a>(names: &BTreeSet<&'a str>, name: Option<&str>) -> anyhow::Result<&'a str> {
     let selected = match name {
         Some(name) => names.get(name),
         None => names.first().filter(|_| names.len() == 1),
     };
-    (selected.copied())
-        .with_context(|| format!("pass one of the scenario's nets {names:?} as --net"))
+    (selected.copied()).with_context(|| format!("pass one of the nets {names:?} as --net"))
 }

@@ -26,8 +26,8 @@ pub struct PlanArguments {
     /// Replaces the scenario's seed.
     #[arg(long, value_name = "N", requires = "scenario")]
     seed: Option<u64>,
-    /// The net to assess. Required for a scenario with several.
-    #[arg(long, value_name = "NAME", requires = "scenario")]
+    /// The net to assess. Required if there are several. "" is that of the units without one.
+    #[arg(long, value_name = "NAME")]
     net: Option<String>,
     /// A candidate repeater site, in decimal degrees. Repeat it for more sites.
     #[arg(long = "site", value_name = "[NAME=]LAT,LON", allow_hyphen_values = true, value_parser = parse_site)]
@@ -101,7 +101,7 @@ pub fn run_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
             };
             Deployment::from_scenario(&Scenario::load(path, overrides)?, arguments.net.as_deref())?
         }
-        None => Deployment::fetch(&arguments.client)?,
+        None => Deployment::fetch(&arguments.client, arguments.net.as_deref())?,
     };
     if let Some(ranges_m) = arguments.ranges_m {
         deployment.topology.ranges_m = ranges_m.map(|range_m| range_m as f32);
@@ -110,6 +110,10 @@ pub fn run_plan(arguments: &PlanArguments) -> anyhow::Result<ExitCode> {
     if arguments.grounded {
         deployment.remove_airborne_units();
     }
+    ensure!(
+        !deployment.topology.known.is_clear(),
+        "no unit is left to assess without drones and aircraft"
+    );
     let mut sites = Vec::new();
     for Site { name, coordinates } in &arguments.sites {
         let fix = to_fix(*coordinates).with_context(|| format!("site {name}"))?;

@@ -36,7 +36,7 @@ fn post_shows_the_loss_neighbours_and_batteries_of_another_net() {
     *fleet.lossy_host.lock().unwrap() = Some(crew.host);
     let config = format!("{source}\nbackhaul.hubs = ['{}:17602']", post.host);
     let _gateway = fleet.start_configured_node("units/0002-gate", &config);
-    let _lone = fleet.start_node_on_host("units/0003-lone", allocate_host(), &config);
+    let lone_node = fleet.start_node_on_host("units/0003-lone", allocate_host(), &config);
     let (drone, autopilot) = start_drone(&fleet);
 
     let [alpha, _, _, lone] = wait_until("the post has all reports", 3 * STARTUP_TIMEOUT, || {
@@ -50,6 +50,7 @@ fn post_shows_the_loss_neighbours_and_batteries_of_another_net() {
     assert_eq!(alpha.version, env!("CARGO_PKG_VERSION"));
     assert_eq!(alpha.net.as_deref(), Some("north"));
     assert_eq!((lone.neighbour_count, lone.loss_percent), (None, None));
+    assert_eq!(lone_node.get_mesh_status("sent_airtime_fraction"), 0.0);
 
     let (code, text) = fleet.run_node_command("fleet", &post);
     let find_row = |callsign| {
