@@ -192,6 +192,22 @@ fn delays_deafness_and_every_kind_apply_to_real_processes() {
 }
 
 #[test]
+fn node_of_a_run_serves_its_links_and_its_records() {
+    let (directory, _run) = start_run("duration_s = 60", "");
+    let nodes = wait_for_nodes(&directory, 9);
+    let fetch_body = |path: &str| {
+        let url = list_api_urls(&nodes)[0].trim_end_matches('/');
+        wait_until(&format!("{path} is served"), || {
+            let mut response = ureq::get(format!("{url}{path}")).call().ok()?;
+            response.body_mut().read_to_vec().ok()
+        })
+    };
+    let links: Value = serde_json::from_slice(&fetch_body("/v1/links")).unwrap();
+    assert_eq!(links["radio"]["bitrate_bps"], 2_500_000);
+    assert!(String::from_utf8_lossy(&fetch_body("/v1/records")).contains("drones-8"));
+}
+
+#[test]
 fn killed_launcher_leaves_no_process_even_if_it_is_paused() {
     let script = "duration_s = 60\nevent = [{ at_s = 1, action = 'pause', group = 'drones', duration_s = 50 }]";
     let (directory, run) = start_run(script, "");

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use firemesh_log::RecordSnapshot;
 use firemesh_proto::{Boot, Input, Output, Protocol, StoredState};
-use firemesh_types::{FeedEvent, KeyId, LinkId, MessageBody, Monotonic, ProtocolStatus, prefetch};
+use firemesh_types::{
+    FeedEvent, KeyId, LinkId, LinkModel, MessageBody, Monotonic, ProtocolStatus, prefetch,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -110,6 +113,14 @@ impl Protocol for Wrapper {
 
     fn export_proof(&self, key: KeyId) -> Option<Vec<u8>> {
         self.inner.export_proof(key)
+    }
+
+    fn export_records(&self) -> RecordSnapshot {
+        self.inner.export_records()
+    }
+
+    fn export_link_model(&self) -> Option<LinkModel> {
+        self.inner.export_link_model()
     }
 }
 
