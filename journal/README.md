@@ -54,6 +54,7 @@ The problem, the options with their numbers, and the choice. These shaped today'
 - [A restored authority cut a unit off](restored-authority.md)
 - [A continuous audit in place of the fork search](fork-audit.md)
 - [Lies that no proof can show](lies-without-a-proof.md)
+- [Certificates after a rotation](certificates-after-a-rotation.md)
 
 ### Time, records and restarts
 
