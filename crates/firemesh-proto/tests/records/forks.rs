@@ -468,6 +468,17 @@ fn fork_is_marked_on_a_busy_channel_when_the_sides_share_most_units() {
 /// are single runs that reach no forwarder, so this is the slowest case.
 #[test]
 fn fork_is_marked_after_random_partitions_losses_and_restarts() {
+    assert_marked_after_random_faults(300);
+}
+
+/// Known issue "A late mark".
+#[test]
+#[should_panic(expected = "the fork is not marked")]
+fn fork_is_marked_in_time_after_random_partitions_losses_and_restarts() {
+    assert_marked_after_random_faults(10);
+}
+
+fn assert_marked_after_random_faults(timeout_s: u64) {
     for seed in 0..12 {
         let rng = &mut ChaCha12Rng::seed_from_u64(seed);
         let mut mesh = if seed % 2 == 0 {
@@ -500,6 +511,6 @@ fn fork_is_marked_after_random_partitions_losses_and_restarts() {
         mesh.frame_loss = 0.2;
         set_partition(&mut mesh, 4..9, 0);
         println!("seed {seed}");
-        assert_witnesses_mark(&mut mesh, 300);
+        assert_witnesses_mark(&mut mesh, timeout_s);
     }
 }

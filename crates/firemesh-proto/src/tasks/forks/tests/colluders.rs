@@ -96,6 +96,16 @@ fn colluders_and_lasting_congestion_only_delay_the_proof() {
     }
 }
 
+/// Known issue "A late mark". The history lasts 30 minutes.
+#[test]
+#[should_panic(expected = "colluders delay the proof past the history's end")]
+fn colluders_delay_no_proof_until_the_evidence_is_gone() {
+    assert!(
+        (0..24).all(|seed| is_proved(seed, true, STEP_COUNT / 4)),
+        "colluders delay the proof past the history's end"
+    );
+}
+
 #[test]
 fn colluders_get_no_key_marked_that_signed_one_run() {
     assert!((0..4).all(|seed| !is_proved(seed, false, STEP_COUNT / 20)));
