@@ -1,11 +1,13 @@
-# Review of the tests that changed from 55ba2a2 to 7c6b2ce
+# Review of the tests that changed
+
+## From 55ba2a2 to 7c6b2ce
 
 Written by a language model (Claude) that wrote none of these changes. A script compared the bodies of all Rust tests, 1,325 before and 1,481 after, and found 24 names gone.
 The model read those and each changed body, the two simulated meshes, the checker's deadlines and ages, the black box's checks of messages, and most of the changes to rogues.
 
 No test that passed is newly marked. No limit in `.ci/expected-failures.toml` changed.
 
-## Strictness that was lost, and is restored
+### Strictness that was lost, and is restored
 
 All of these pass.
 
@@ -17,7 +19,7 @@ All of these pass.
 | `consecutive_requests_name_every_silent_head` | Lost its bound on the length | Bounds the encoded request |
 | `fragments_fit_and_reassemble` | Lost the checksum | Asserts it |
 
-## Strictness that was lost, and is not restored
+### Strictness that was lost, and is not restored
 
 | Test | Finding |
 | --- | --- |
@@ -27,7 +29,7 @@ All of these pass.
 | `every_display_and_every_frame_of_a_jammed_mesh_is_explained` | Polls now ride in other frames, so the equality cannot hold. But its tolerance of 0.01 exceeds the polls' whole share on a hopping radio, 0.0036. The excess is 0.0026 there, and 0.0034 on IP. An exact check needs a reader of the record's frames. This is no fault test. |
 | `a_latency_increase_delays_no_update`, `a_lossy_chain_with_a_long_latency_keeps_the_deadline` | Ten seeds, which include the old one, are a stricter aim. But an expected failure ends at its first late seed, so no seed that passes is guarded. At 7c6b2ce all ten of the second pass. |
 
-## The mechanism is gone, or the replacement is as strict
+### The mechanism is gone, or the replacement is as strict
 
 | Tests | Verdict |
 | --- | --- |
@@ -49,3 +51,47 @@ All of these pass.
 | `is_unresolved` in `catch_up.rs` | Product code. It only delays a confirmation, and the tests of catching up are unchanged. |
 | The black box | `faults` has the same schedule and limits. `messages` is new, and a mutation shows that each of its three checks can fail. It inherits the allowance of 0.3% for late positions, but has none for messages. |
 | The rogue `censor` | Slightly weaker: it adds false acknowledgements only to frames without data. |
+
+## From 7c6b2ce to 54c62cd
+
+Model-labelled, by another model that wrote none of these changes. A script compared every Rust test and test helper across the range, and across each commit, which also shows tests that were added and then changed.
+The model read each difference, and those of the checker, the black box, the Python tests and `.ci/`.
+
+No test that passed is newly marked at 54c62cd. Every limit in `.ci/expected-failures.toml` fell or stayed. Three expected failures now pass unmarked with the same body, and a fourth with a new name.
+In between, two commits replaced the limits of single seeds by totals and back, and constants of the protocol were chosen so that the pinned seeds pass. So those seeds are no evidence for other seeds.
+
+### Weakened, and restored
+
+| Test | Loss | Now |
+| --- | --- | --- |
+| `a_gap_is_reported_after_an_outage_of_a_year` | Deleted, although the index stays | Restored for the new result type. It passes. |
+| `hearers_settle_on_one_reporter_...` | Seed 0 was dropped | Seeds 0 to 5 pass. |
+| `delays_deafness_and_every_kind_...` | From its first commit, delivery was informational and the deaf crew could be late | Delivery binds for all. 19 of 19 runs passed on a loaded machine. |
+| `tak_client_draws_moves_and_deletes_...` | It waited for `signing`, with the false reason that a neighbour's time does not suffice for a zone | The wait is gone, see below. |
+| `fork_is_marked_after_random_partitions_...`, `colluders_..._only_delay_the_proof` | New, with 300 s for a promise of 10 s, and two hours for a history of 30 minutes | They stay as tests of the invariant. With the promised times both **fail**, and are expected failures of "A late mark". |
+
+Without its wait, the zones test failed in 1 of 36 runs, and the node had logged no refusal. On real nodes, none of 244 zones was refused or lost straight after a restart. But the test killed a node as soon as that listed a drawing, which
+it does before the drawing is on the disk: 41 of 84 such kills lost the zone. The wait came after the kill, and could not help. The test now waits for the neighbour's copy before the kill.
+
+### Weakened, and not restored
+
+| Test | Finding |
+| --- | --- |
+| `an_authors_budget_refills_within_a_second_on_a_busy_channel` | Deleted, and **fails** when restored: a second after a burst of 20 notices, a forwarder still drops that author's next. An honest author now paces itself, and the replacement shows that it loses none. |
+| `an_inventory_that_lists_both_branches_draws_a_tip` | An expected failure, replaced by a passing test that adds an honest inventory afterwards. The colluders' inventories still draw nothing. The new expected failure of the colluders covers the harm. |
+| `addressees_spread_their_receipts_over_one_spacing_each` | The spacing is gone, because receipts ride in runs. No test has many addressees that sign no run, whose receipts are all records. |
+| `viewer_and_a_unit_without_a_radio_...` | `is_unheard` may end within 20 s, where it was read at once. The status is refreshed once a second, so the old test raced. |
+| `full_archive_is_not_refilled_...` | New. It went from 10 bundles of 95 to 10 or 20, when two requests came to be under way. |
+
+### As strict as before
+
+| Tests | Verdict |
+| --- | --- |
+| `node_that_starts_behind_its_peers_...` in `jumps.rs` | The start moved by 1 ms. A step advances the time before it sends, so only frames from before the kill are left out. It gained an assertion. |
+| `late_datagrams_under_the_fallback_key_...`, and the scripted protocol of `daemon.rs` | They skip a new kind of event, the arrival time, and count the same frames and inputs. |
+| The tests of tips, coverages and evidence | Rewritten for the audit with the same cases. A digest now always has 16 bytes, so the two tests of short ones have no subject. Evidence must now appear within 7 s at a congestion of 20 too. |
+| Six tests of `coverage_index.rs` | Urgency and answers are no longer in the index. Three tests count gaps and shared units, and a mesh test has the brief contact, which was an expected failure. |
+| `a_fleet_that_starts_crews_first_...` | Three seeds are late until 13 s, where four were until 13 to 44 s. |
+| `a_retired_key_gets_one_answer_...`, `a_listener_answers_only_...` | The two properties that the first review found lost are back, with their tests. |
+| The codec's generators | A checkpoint has under 126 slots, since 126 now marks an extension. Nodes end a span after 61. |
+| The checker | It only adds counts, and the entitlements of zones and traffic reports. |
