@@ -103,6 +103,13 @@ pub struct UnitWithoutPosition {
     pub assignment: Assignment,
 }
 
+impl UnitWithoutPosition {
+    /// Returns false for a trusted viewer, which never signs a position and so is not missing.
+    pub fn is_in_roll_call(&self) -> bool {
+        (self.kind, self.condition) != (UnitKind::Viewer, Condition::NotHeard)
+    }
+}
+
 /// The first of these that applies to a unit. Only `Live` is a position to rely on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -86,12 +86,8 @@ impl Status {
         let picture = Picture::build(snapshot, stale_after_ms);
         let mut unit_counts = BTreeMap::from(Condition::ALL.map(|condition| (condition, 0)));
         let conditions = picture.units.iter().map(|unit| unit.condition);
-        for condition in conditions.chain(
-            picture
-                .units_without_position
-                .iter()
-                .map(|unit| unit.condition),
-        ) {
+        let others = (picture.units_without_position.iter()).filter(|unit| unit.is_in_roll_call());
+        for condition in conditions.chain(others.map(|unit| unit.condition)) {
             *unit_counts.entry(condition).or_default() += 1;
         }
         let (perimeter, perimeter_error) = match alerts.load_perimeter() {

@@ -215,8 +215,16 @@ fn list_backhaul_rows(backhaul: &BackhaulStatus) -> Vec<(&'static str, String)> 
 
 /// Lists first the units with alerts, then those that are not live, then the oldest positions.
 pub fn format_picture(picture: &Picture, report: &AlertReport) -> String {
+    let mut alert_kinds = BTreeMap::<_, Vec<AlertKind>>::new();
+    for alert in report.alerts.iter().flatten() {
+        for &id in &alert.unit_ids {
+            alert_kinds.entry(id).or_default().push(alert.kind);
+        }
+    }
     let mut rows = Vec::new();
-    for unit in &picture.units_without_position {
+    let others = (picture.units_without_position.iter())
+        .filter(|unit| unit.is_in_roll_call() || alert_kinds.contains_key(&unit.id));
+    for unit in others {
         let heard = match unit.key_epoch {
             None if !unit.is_waiting_for_first_fix => "never".to_owned(),
             _ => format_age(unit.last_heard_ms),
@@ -256,12 +264,6 @@ pub fn format_picture(picture: &Picture, report: &AlertReport) -> String {
             (unit.condition, Reverse(unit.age_ms.unwrap_or(u64::MAX))),
             cells,
         ));
-    }
-    let mut alert_kinds = BTreeMap::<_, Vec<AlertKind>>::new();
-    for alert in report.alerts.iter().flatten() {
-        for &id in &alert.unit_ids {
-            alert_kinds.entry(id).or_default().push(alert.kind);
-        }
     }
     rows.sort_by_key(|(id, order, _)| {
         let most_urgent_kind = alert_kinds.get(id).map(|kinds| kinds[0]);

@@ -66,6 +66,17 @@ fn viewer_with_a_receiver_signs_no_position() {
 }
 
 #[test]
+fn viewer_is_not_counted_or_listed_as_unheard() {
+    let fleet = Fleet::enroll_units(UNIT_LIST);
+    let receiver = Receiver::start_stationary(4.0);
+    let crew = fleet.start_node("units/0000-crew", &receiver);
+    crew.wait_until_live("Crew");
+    assert_eq!(crew.get_json("/v1/status")["unit_counts"]["not_heard"], 2);
+    let (_, text) = fleet.run_node_command("picture", &crew);
+    assert!(text.contains("Engine") && !text.contains("Post"), "{text}");
+}
+
+#[test]
 fn repeater_without_a_receiver_signs_by_its_neighbours_time_and_survives_a_lost_disk() {
     let fleet = Fleet::enroll_units(UNIT_LIST);
     let receiver = Receiver::start_stationary(4.0);
