@@ -32,7 +32,7 @@ pub fn join_run(options: &JoinOptions) -> anyhow::Result<()> {
     loop {
         let directories = NodeDirectories::lock(&options.state_directory)?;
         let stream = connect_with_retries(options)?;
-        let (mut writer, mut reader) = open_link(&stream)?;
+        let (mut writer, mut reader) = open_link(&stream, true)?;
         writer.send_messages([Hello {
             version: LINK_VERSION.to_owned(),
             machine_index: options.machine_index,
@@ -52,7 +52,7 @@ pub fn join_run(options: &JoinOptions) -> anyhow::Result<()> {
             options.address, options.machine_index
         );
 
-        let uplink = Arc::new(writer.start_worker()?);
+        let uplink = Arc::new(writer.start_worker(FromMachine::requires_flush)?);
         let report_uplink = Arc::clone(&uplink);
         let report =
             Arc::new(move |report| report_uplink.send_message(FromMachine::Report(report)));

@@ -81,7 +81,7 @@ impl Acceptor {
                 .and(stream.set_write_timeout(timeout))
         };
         set_timeouts(Some(HANDSHAKE_TIMEOUT))?;
-        let (mut writer, mut reader) = open_link(&stream)?;
+        let (mut writer, mut reader) = open_link(&stream, false)?;
         let hello: Hello = reader
             .receive_message()
             .context("it is not `firemesh join`")?;

@@ -66,7 +66,7 @@ impl Peer {
         let reader = thread::Builder::new()
             .name("link-reader".into())
             .spawn(move || read_messages(machine_index, reader, clock, &router, &shared_status))?;
-        let writer = writer.start_worker()?;
+        let writer = writer.start_worker(|_| true)?;
         Ok(Self {
             machine_index,
             has_state,
