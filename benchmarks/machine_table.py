@@ -129,7 +129,12 @@ def print_nodes(machines: list[list[Interval]], report: Report | None) -> None:
     for key, shares in radio_shares.items():
         cells = [f"{shares[rank]:.2%}" for rank in ("p50", "p90", "max")]
         rows.append([f"Radio `{key}`", *cells, ""])
-    print_table(["Share of a node's time", "p50", "p90", "max", "Most often late"], rows)
+    peaks_kib: Counter[str] = Counter()
+    for interval in intervals:
+        peaks_kib |= Counter(interval["peak_memory_kib"])
+    peaks_mib = (peak_kib / 1024 for peak_kib in peaks_kib.values())
+    rows.append(["Peak memory, MiB", *format_distribution(peaks_mib, ".1f"), ""])
+    print_table(["A node's time and memory", "p50", "p90", "max", "Most often late"], rows)
 
 
 def print_threads(intervals: list[Interval]) -> None:

@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import json
 import random
+import re
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
@@ -38,6 +39,7 @@ def main() -> None:
         *ticks, sent_bytes = subtract_lists(counters, previous_counters)
         interval = {"start_s": previous_start_s, "end_s": start_s, "states": states}
         interval |= {"ticks": ticks, "sent_bytes": sent_bytes}
+        interval["peak_memory_kib"] = read_peak_memory_kib(threads)
         print(json.dumps(interval | sum_increments(threads, previous_threads)), flush=True)
 
 
@@ -60,6 +62,16 @@ def read_thread_times() -> ThreadTimes:
                     name = (task / "comm").read_text().strip()
                     threads[owner, task, name] = [int(time_ns) for time_ns in times_ns]
     return threads
+
+
+def read_peak_memory_kib(threads: ThreadTimes) -> dict[str, int]:
+    processes = {owner: task.parent.parent for owner, task, _ in threads if owner != HARNESS}
+    peaks_kib = {}
+    for node, process in processes.items():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if match := re.search(r"VmHWM:\s+(\d+)", (process / "status").read_text()):
+                peaks_kib[node] = int(match[1])
+    return peaks_kib
 
 
 def find_owner(process: Path) -> str | None:

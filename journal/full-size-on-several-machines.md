@@ -13,3 +13,5 @@ Each was written before its machines were started.
    Three short runs have the surges alone: with the replays, without, and with only those that are over about 2 s old.
 5. They were not, and surges alone cost a tenth as much. What else makes the surge at 210 s expensive: the revocation, the clones, or the order in which the checker's air serves its queues?
    Four whole runs have one of them changed, or none.
+6. The air's log shows a storm of status frames from 10 s after a change of the hop key. If large groups send those within the budget of announcements, do the surges stop being late?
+   Three seeds run with that change. Their runs without it are those of questions 1 and 5, and one more.
