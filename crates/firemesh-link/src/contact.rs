@@ -46,7 +46,11 @@ impl Contact {
     /// overloaded channel cannot, because its late frames still arrive.
     pub fn may_lack_hop_key(&self, now_ms: Ms) -> bool {
         self.is_isolated(now_ms) && now_ms - self.own_key_ms >= ISOLATION_MS
-            || now_ms - self.other_key_ms < ISOLATION_MS
+            || self.has_undecryptable_traffic(now_ms)
+    }
+
+    pub fn has_undecryptable_traffic(&self, now_ms: Ms) -> bool {
+        now_ms - self.other_key_ms < ISOLATION_MS
     }
 
     pub fn has_only_unreadable_traffic(&self, now_ms: Ms) -> bool {

@@ -71,8 +71,9 @@ fn silence_of_a_single_neighbour_is_no_blackout() {
     assert_eq!(list_congested_slots(600, false, 1000, 1), [false; 12]);
 }
 
-/// Returns the key requests in seconds 20 to 30 of a node of 600 whose last readable frame came at 10 s.
-fn count_key_requests(has_unreadable_frames: bool) -> usize {
+/// Returns the key requests in seconds 20 to 30 of a node of 600. Without `has_contact`, its last
+/// readable frame came at 10 s.
+fn count_key_requests(has_unreadable_frames: bool, has_contact: bool) -> usize {
     let mut authority = Authority::new(&[1; 32], SLOT_MS as _);
     let identities = Vec::from_iter((0..600u16).map(|index| {
         let seed = blake3::hash(&index.to_le_bytes());
@@ -118,6 +119,9 @@ fn count_key_requests(has_unreadable_frames: bool) -> usize {
                 node.handle_input(now, Input::UndecryptableFrames(LinkId::PRIMARY), outputs);
             }
         }
+        if has_contact {
+            node.contact.observe_authentic_frame(elapsed_ms);
+        }
         node.context.planner.neighbour_count = 50;
         node.poll(now, outputs);
         let is_request = |output: &&Output| {
@@ -146,6 +150,12 @@ fn count_key_requests(has_unreadable_frames: bool) -> usize {
 
 #[test]
 fn a_node_asks_for_the_hop_key_beside_unreadable_frames_but_not_in_a_blackout() {
-    assert!(count_key_requests(true) >= 10);
-    assert_eq!(count_key_requests(false), 0);
+    assert!(count_key_requests(true, false) >= 10);
+    assert_eq!(count_key_requests(false, false), 0);
+}
+
+#[test]
+fn undecryptable_frames_draw_only_announcements_from_a_member_of_a_large_group() {
+    let request_count = count_key_requests(true, true);
+    assert!(request_count <= 1, "{request_count} requests in 10 s");
 }

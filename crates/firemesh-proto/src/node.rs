@@ -69,7 +69,7 @@ pub struct RotatingNode {
     reconciler: Reconciler,
     surveyor: Surveyor,
     failover: Failover,
-    contact: Contact,
+    pub(crate) contact: Contact,
     reachability: Reachability,
     time_challenger: TimeChallenger,
     transmitter: Transmitter,

@@ -27,6 +27,8 @@ const CROWD_MS: Ms = 2000;
 const MAX_CROWD_COUNT: usize = 128;
 /// Fewer neighbours may all be silent by chance.
 const MIN_BLACKOUT_NEIGHBOUR_COUNT: usize = 16;
+/// With this many neighbours, a group asks within seconds at the rate of announcements.
+const MIN_GROUP_NEIGHBOUR_COUNT: usize = 16;
 /// How long the senders of unverifiable frames have to introduce themselves before they are asked.
 const CERTIFICATE_REQUEST_DELAY_MS: Ms = 200;
 /// After this long without a confirmation, a node's own records leave it by direct requests too.
@@ -188,9 +190,14 @@ impl StatusSender {
         // ones. In a blackout no status suppresses another, and all together fill half of the channel.
         let is_jammed = context.link.radio.get_silence_ms(now_ms) > 2 * ROUND_MS
             && context.planner.neighbour_count >= MIN_BLACKOUT_NEIGHBOUR_COUNT;
+        // Junk and replays under an earlier key reach every node. A large group that works needs
+        // only one of its members to ask, so their statuses count as announcements.
+        let is_in_large_group = !contact.is_isolated(now_ms)
+            && context.planner.neighbour_count >= MIN_GROUP_NEIGHBOUR_COUNT;
+        let has_group_request = is_in_large_group && contact.has_undecryptable_traffic(now_ms);
         let is_useful = !is_jammed
             && (schedule.is_searching()
-                || contact.may_lack_hop_key(now_ms)
+                || contact.may_lack_hop_key(now_ms) && !is_in_large_group
                 || now_ms - self.later_key_ms < ISOLATION_MS);
         let (has_summary, is_current) = (
             // Nodes without the mesh's time send no digests.
@@ -207,7 +214,14 @@ impl StatusSender {
         let has_offer = self.has_offer(context);
         self.pending = if is_selected {
             Some((now_ms, has_summary || has_offer, is_current))
-        } else if has_offer || self.draw_announcement(context) {
+        } else if has_offer
+            || (has_group_request || is_unit_silent_after_change(context))
+                && context.try_spend_share(
+                    &mut self.announcement_budget,
+                    ANNOUNCEMENT_SHARE,
+                    ANNOUNCEMENT_SHARE.frame_bytes,
+                )
+        {
             Some((
                 now_ms + context.rng.random_range(5..WINDOW_SPREAD_MS),
                 has_offer,
@@ -216,30 +230,7 @@ impl StatusSender {
         } else {
             None
         };
-        is_required || is_useful
-    }
-
-    /// A unit that has missed the hop key looks silent. It may be in a group that works, and so have no
-    /// reason to ask until it is told the epoch.
-    fn draw_announcement(&mut self, context: &Context) -> bool {
-        let (replica, oldest_slot) = (
-            &context.replica,
-            context.time.slot.saturating_sub(
-                context
-                    .timing
-                    .count_slots(LIVE_MS + context.timing.get_far_delay_ms()),
-            ),
-        );
-        replica.records.get_active_hop_epoch() > 0
-            && (replica.directory.iter_current()).any(|unit| {
-                !replica.directory.is_imported(unit)
-                    && replica.ledger.get_head_slot(unit, &replica.directory) < oldest_slot
-            })
-            && context.try_spend_share(
-                &mut self.announcement_budget,
-                ANNOUNCEMENT_SHARE,
-                ANNOUNCEMENT_SHARE.frame_bytes,
-            )
+        is_required || is_useful || has_group_request
     }
 
     /// Returns whether the node may hold records that its broadcasts cannot deliver.
@@ -303,6 +294,24 @@ impl StatusSender {
         let frame = encode_sync_frame(key.unit, &SyncMessage::Status(status), 0);
         context.transmit(frame, FrameType::Record, Ticket::None);
     }
+}
+
+/// A unit that has missed the hop key looks silent. It may be in a group that works, and so have no
+/// reason to ask until it is told the epoch.
+fn is_unit_silent_after_change(context: &Context) -> bool {
+    let (replica, oldest_slot) = (
+        &context.replica,
+        context.time.slot.saturating_sub(
+            context
+                .timing
+                .count_slots(LIVE_MS + context.timing.get_far_delay_ms()),
+        ),
+    );
+    replica.records.get_active_hop_epoch() > 0
+        && (replica.directory.iter_current()).any(|unit| {
+            !replica.directory.is_imported(unit)
+                && replica.ledger.get_head_slot(unit, &replica.directory) < oldest_slot
+        })
 }
 
 /// Returns the epoch up to which no answer is of use. That includes a key in use which the node
