@@ -294,6 +294,21 @@ fn running_group_recovers_the_hop_key_over_one_link() {
     }
 }
 
+/// Each node has enough neighbours to ask only within the budget of announcements.
+#[test]
+fn large_running_group_recovers_the_hop_key_over_one_link() {
+    let mut mesh = Mesh::start_on_radio(41, RadioKind::Udp);
+    (mesh.nodes[21..].iter_mut()).for_each(|node| node.partition = 1);
+    mesh.kill_node(3);
+    change_hop_key(&mut mesh, 3);
+    mesh.run_for(8);
+    link_to_neighbour(&mut mesh, 40, 20);
+    let has_hop_key = |mesh: &Mesh| (21..41).all(|index| mesh.get_status(index).hop_key_epoch == 1);
+    assert!(!has_hop_key(&mesh));
+    mesh.run_for(20);
+    assert!(has_hop_key(&mesh));
+}
+
 #[test]
 fn hop_key_that_arrives_under_a_wrong_time_is_used_from_its_own() {
     let mut mesh = Mesh::start(5);
