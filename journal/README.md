@@ -157,6 +157,7 @@ Every review and user test here is model-made.
 - [`rotating` on new seeds and on several machines](rotating-on-several-machines.md)
 - [Costs of the components outside dissemination](component-costs.md)
 - [What colluding insiders do to the deadline](crowds-of-rogues.md)
+- [The full-size runs on several machines](full-size-on-several-machines.md)
 
 ### Reviews
 
@@ -165,10 +166,11 @@ Every review and user test here is model-made.
 - [Reading the code against its specifications](specification-review.md)
 - [Review of the vector arithmetic](vector-arithmetic-review.md)
 - [Review of two harness corrections](harness-corrections.md)
-- [Review of the tests that changed from 55ba2a2 to 7c6b2ce](review-of-changed-tests.md)
+- [Review of the tests that changed](review-of-changed-tests.md)
 - [A user's test of zones, gateways and the record](test-of-zones-and-gateways.md)
 - [Three fixes had no test that failed without them](fixes-without-a-failing-test.md)
 - [Following the task pages and the formats as written](task-page-walk-through.md)
+- [A user's test of thinning, forks, the backhaul and planning](test-of-thinning-forks-and-planning.md)
 
 ## Defects
 
