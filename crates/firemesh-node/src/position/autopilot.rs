@@ -192,7 +192,8 @@ impl AutopilotReader {
                 link.health.record_problem(problem);
             }
             if let Some(sink) = &mut self.sink {
-                sink.send_epochs(epochs);
+                // The estimate has this time too. Any difference would count as a climb between them.
+                sink.send_epochs_read_at(now, epochs);
             }
         }
     }

@@ -78,8 +78,15 @@ impl EpochSink {
 
     /// Takes the result of decoding each line or message, even an empty one.
     pub fn send_epochs(&mut self, epochs: impl IntoIterator<Item = ReceiverEpoch>) {
-        let (read_at, mut has_fix) = (read_monotonic_clock(), None);
-        let mut newest_fix = None;
+        self.send_epochs_read_at(read_monotonic_clock(), epochs);
+    }
+
+    pub fn send_epochs_read_at(
+        &mut self,
+        read_at: Monotonic,
+        epochs: impl IntoIterator<Item = ReceiverEpoch>,
+    ) {
+        let (mut has_fix, mut newest_fix) = (None, None);
         for ReceiverEpoch {
             mut epoch,
             geoid_separation_m,
