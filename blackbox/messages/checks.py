@@ -63,6 +63,8 @@ class MessageChecker:
             sent_claims = [get_claim(message) for message in sent]
             for claim in view["claims"]:
                 self.record_result(claim[0], view, claim in sent_claims, f"shows unsigned {claim}")
+                if claim[0] == "zone":
+                    self.zone_last_shown_ms[claim[1], view["device"]] = view["time_ms"]
             if self.world.devices[view["device"]].running.covers(view["sent_ms"], view["time_ms"]):
                 for message in sent:
                     self.check_message(view, message, sent)
@@ -129,7 +131,6 @@ class MessageChecker:
             kind = zone["value"][0]
             alert = [ALERTS_BY_ZONE_KIND.get(kind), zone["inside_unit_id"]]
             if claim in view["claims"]:
-                self.zone_last_shown_ms[key] = view["time_ms"]
                 end_ms = zone["time_ms"] + zone["lifetime_ms"] + EXPIRY_TOLERANCE_MS
                 self.record_result("zone", view, view["sent_ms"] < end_ms, f"shows expired {kind}")
                 if alert[0] and self.is_zone_alert_due(view, zone["inside_unit_id"]):
