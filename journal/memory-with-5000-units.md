@@ -53,16 +53,37 @@ a test build, up to eleven runs at once on six cores. The live heap was not prof
 | One arena and 128 KiB | 7 | 53 to 57 | 54 to 58 | The protocol would share a lock with the low-priority verifiers, which risks priority inversion |
 | One arena and 32 KiB | 3 | 54 to 57 | 56 to 60 | No further gain |
 
+## Both kinds of client at once
+
+An outside check ran 48 slow HTTP clients beside 16 slow CoT clients, and the release build peaked at 65 MiB. 19 MiB of that is the executable's pages.
+heaptrack showed four avoidable costs in the heap's 44 MB. Each size is from the profile, or by arithmetic:
+
+| Cause | Size | Now |
+| --- | --- | --- |
+| The search for forwarders cached a neighbour set for every silent unit | 3.0 MB, and quadratic | Computed and dropped |
+| Two ledgers reserved four runs for a unit with one | 3.1 MB | A quarter |
+| Alerts lay in half-empty nodes of a B-tree | 2.5 MB | Boxed |
+| Each CoT client held an `Instant` for each alert | 2.5 MB with 16 | Half |
+
+The first three gained 2 to 4 MiB together, and the last about 2 more. They were not measured singly. The regression scenarios' counts are unchanged.
+
+| Clients, HTTP + CoT | Release build before (MiB) | After |
+| --- | --- | --- |
+| 48 + 16 | 63, 64, 65 after 30 s; 65, 65 after 60 and 90 s | 59, 60, 61 |
+| 64 + 16 | 64, 65, 65 after 30 s; 66, 66 after 60 and 90 s | 61, 61, 62 |
+
 ## Results
 
-Peak resident memory, with 5,000 units that are all overdue, and clients that read 160 kbit/s.
+Peak resident memory in eleven runs of the test build, with 5,000 units that are all overdue, and clients that read 160 kbit/s:
+`cargo test -p firemesh --test field node_with_5000 -- --include-ignored --nocapture`.
 
-| Clients | Build | MiB |
-| --- | --- | --- |
-| 64 HTTP, on four paths | Test | 51 to 55 |
-| 16 CoT | Test | 54 to 61 |
-| None | An earlier release build, with glibc's defaults | 42 to 44 |
-| Both | The same | 62 to 63 |
+| Clients | MiB |
+| --- | --- |
+| 64 HTTP, on four paths | 50 to 52 |
+| 16 CoT | 53 to 55 |
+| 48 HTTP and 16 CoT | 58 to 59, and once 62 |
+
+CI leaves out the last row, whose spread is as large as its margin.
 
 These units are silent. Running ones add up to 7 MB of tables, their tracks and the protocol's state, which was not measured, so
 both kinds of client beside a large running fleet can still pass 64 MiB.

@@ -88,7 +88,8 @@ pub struct AlertMonitor {
     config: AlertConfig,
     slot_ms: u32,
     crew_monitor: Option<CrewMonitor>,
-    alerts: BTreeMap<AlertKey, Alert>,
+    /// Boxed, because keys arrive in order, which leaves the tree's nodes half empty.
+    alerts: BTreeMap<AlertKey, Box<Alert>>,
     /// Since when each heard unit has had no position of known age. It may precede this host's boot.
     unknown_age_start_ms: BTreeMap<UnitId, i64>,
     unsigned_fix: Option<(UnitId, UnsignedFix)>,
@@ -173,7 +174,7 @@ impl AlertMonitor {
 
     /// Returns the alerts of the latest pass, ordered by kind and unit.
     pub fn iter_alerts(&self) -> impl Iterator<Item = &Alert> {
-        self.alerts.values()
+        self.alerts.values().map(Box::as_ref)
     }
 
     /// Runs one pass and returns what it changed.
@@ -224,7 +225,7 @@ impl AlertMonitor {
             alert.is_clearing && matches!(alert.cause, Cause::Emergency(_))
                 || time.monotonic_ms.abs_diff(alert.confirmed_monotonic_ms) > clear_delay_ms
         });
-        (self.transitions).extend(cleared_alerts.map(|(_, alert)| Transition::Cleared(alert)));
+        (self.transitions).extend(cleared_alerts.map(|(_, alert)| Transition::Cleared(*alert)));
         std::mem::take(&mut self.transitions)
     }
 
@@ -327,7 +328,7 @@ impl AlertMonitor {
         unsigned: Option<AgedFix>,
         has_margin: bool,
     ) {
-        let raised_alert = self.alerts.get(&AlertKey::BurnedGround(unit)).copied();
+        let raised_alert = (self.alerts.get(&AlertKey::BurnedGround(unit))).map(|alert| **alert);
         let raising_report = raised_alert.and_then(|alert| alert.retired_key_report);
         // A later report does not displace the one that has raised the alert.
         let reports = (self.retired_key_reports.get(&unit).copied())
@@ -426,7 +427,7 @@ impl AlertMonitor {
             Cause::Untrusted => AlertKey::Untrusted(unit),
             Cause::Overdue { .. } => AlertKey::Overdue(unit),
         };
-        let previous = self.alerts.get(&key).copied();
+        let previous = self.alerts.get(&key).map(|alert| **alert);
         let continued = previous.filter(|alert| discriminant(&alert.cause) == discriminant(&cause));
         let other_unit = cause.get_other_unit().unwrap_or(unit);
         let distrusts = [unit, other_unit].map(|unit| self.distrusts.get(&unit).copied());
@@ -467,7 +468,9 @@ impl AlertMonitor {
             severity,
             distrusts,
         };
-        self.alerts.insert(key, alert);
+        (self.alerts.entry(key))
+            .and_modify(|held| **held = alert)
+            .or_insert_with(|| Box::new(alert));
         if continued.is_none() {
             self.transitions.extend(previous.map(Transition::Cleared));
             self.transitions.push(Transition::Raised(alert));

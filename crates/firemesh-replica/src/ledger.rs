@@ -229,8 +229,13 @@ impl Ledger {
             runs.pop_front_if(|oldest| oldest.slot < slot)?;
         }
         // Doubling would end at 32. A unit that has only a last run stays small.
-        if runs.len() == runs.capacity() && !runs.is_empty() {
-            runs.reserve_exact(DEPTH - runs.len());
+        if runs.len() == runs.capacity() {
+            let capacity = match runs.len() {
+                0 => 1,
+                1 => 4,
+                _ => DEPTH,
+            };
+            runs.reserve_exact(capacity - runs.len());
         }
         let index = runs
             .iter()
@@ -278,4 +283,29 @@ fn find_fork(runs: &VecDeque<RunSummary>, index: usize) -> Option<Vec<(Slot, Upd
     let digest = Checkpoint::compute_digest(covered.iter().map(|(_, hash)| hash));
     covered.push((last.slot, last.hash));
     (next_slot == first_slot && digest != checkpoint.digest).then_some(covered)
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_log::{Authority, HashedUpdate};
+    use firemesh_types::{Report, UnitKind};
+
+    use super::*;
+
+    #[test]
+    fn capacity_follows_the_run_count_and_never_exceeds_the_depth() {
+        let identity = Authority::new(&[1; 32], 500).enroll("Crew", UnitKind::Crew, &[2; 32]);
+        let (certificate, mut ledger) = (identity.unwrap().certificate, Ledger::default());
+        let capacities = Vec::from_iter((1..=2 * DEPTH as Slot).map(|slot| {
+            let update = HashedUpdate::open_run(&certificate, slot, Report::default(), None);
+            ledger.insert_run(&Run {
+                certificate: certificate.clone(),
+                updates: [update].into_iter().collect(),
+                preamble: None,
+            });
+            ledger.runs[0].capacity()
+        }));
+        assert_eq!(capacities[..5], [1, 4, 4, 4, DEPTH]);
+        assert_eq!(capacities.last(), Some(&DEPTH));
+    }
 }

@@ -124,3 +124,10 @@ impl<'a> Graph<'a> {
         (layers.iter().flat_map(FixedBitSet::ones).filter(has_child)).collect()
     }
 }
+
+#[cfg(test)]
+impl Graph<'_> {
+    pub fn count_cached_sets(&self) -> usize {
+        self.neighbours.iter().filter_map(OnceCell::get).count()
+    }
+}

@@ -36,7 +36,8 @@ impl<'a> Search<'a> {
         // forwarders serve it when it returns.
         let live_drones = &topology.candidates & &topology.drones;
         for unit in topology.known.difference(&topology.candidates) {
-            let neighbours = search.graph.get_neighbours(unit);
+            // The graph would keep each set, which is quadratic in the number of silent units.
+            let neighbours = topology.find_neighbours(unit);
             let is_served = 2 * neighbours.intersection_count(&live_drones)
                 >= neighbours.intersection_count(&topology.drones);
             search.served.set(unit, is_served);
@@ -386,5 +387,27 @@ impl Paths {
     fn trace_path(&self, [from, to]: [usize; 2]) -> Vec<usize> {
         let inner = std::iter::successors(Some(from), |unit| self.parents[*unit]);
         [to].into_iter().chain(inner).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn search_caches_no_neighbour_set_for_each_silent_unit() {
+        let mut topology = Topology {
+            ranges_m: [1500.0, 6000.0, 15_000.0],
+            ..Topology::default()
+        };
+        for index in 0..1000 {
+            let is_live = index < 10;
+            topology.add_unit([index as f32, 0.0], is_live, is_live);
+        }
+        let search = Search::new(&topology, 0);
+        let forwarders = search.find_forwarders(&topology.candidates, &FixedBitSet::new());
+        assert!(!forwarders.is_clear());
+        let set_count = search.graph.count_cached_sets();
+        assert!(set_count < 20, "{set_count} sets are cached");
     }
 }

@@ -99,29 +99,39 @@ fn start_slow_client(node: &Node, port: u16, request: &str) {
     });
 }
 
-/// Each interface has a boot of its own. Both at once leave under 2 MiB (journal/memory-with-5000-units.md).
-#[test]
-fn node_with_5000_heard_units_and_the_most_slow_clients_stays_within_the_limit() {
+/// Boots a node with 5,000 heard units for each pair of HTTP and CoT client counts.
+fn check_memory_with_slow_clients(client_counts: &[(usize, usize)]) {
     let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(4.0));
     write_unit_directory(&fleet.get_path("large"));
     let http_requests = ["events", "picture", "alerts", "picture.geojson"]
         .map(|path| format!("GET /v1/{path} HTTP/1.1\r\nHost: localhost\r\n\r\n"));
-    for (port, client_count, requests) in [
-        (API_PORT, 64, &http_requests[..]),
-        (COT_PORT, 16, &[String::new()]),
-    ] {
+    for &(http_count, cot_count) in client_counts {
         let node = fleet.start_node("large", &receiver);
         wait_until("every other unit is overdue", 3 * STARTUP_TIMEOUT, || {
             thread::sleep(Duration::from_secs(1));
             let report = node.get_json("/v1/alerts");
             (report["alerts"].as_array()?.len() == UNIT_COUNT - 1).then_some(())
         });
-        for request in requests.iter().cycle().take(client_count) {
-            start_slow_client(&node, port, request);
+        for request in http_requests.iter().cycle().take(http_count) {
+            start_slow_client(&node, API_PORT, request);
+        }
+        for _ in 0..cot_count {
+            start_slow_client(&node, COT_PORT, "");
         }
         assert_eq!(node.get_picture().units.len(), UNIT_COUNT);
         assert_within_memory_limit(node);
     }
+}
+
+#[test]
+fn node_with_5000_heard_units_and_the_most_slow_clients_stays_within_the_limit() {
+    check_memory_with_slow_clients(&[(64, 0), (0, 16)]);
+}
+
+#[test]
+#[ignore = "the peak varies with scheduling by about its margin (journal/memory-with-5000-units.md)"]
+fn node_with_5000_heard_units_and_64_slow_clients_of_both_kinds_stays_within_the_limit() {
+    check_memory_with_slow_clients(&[(48, 16)]);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::alerts::{Alert, IncompleteReason};
 use crate::output::read_output_time_ms;
 use crate::warning::ThrottledWarning;
 
-const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+const REPEAT_INTERVAL_MS: u32 = 5000;
 /// A lost datagram would otherwise leave the alert in the client's list.
 const CANCELLATION_COUNT: u8 = 3;
 /// An alert's cancellations have all been sent this long after its end. A kill may come first.
@@ -36,12 +36,16 @@ pub(super) struct AlertStream {
     ended_alerts: Option<VecDeque<(Instant, Arc<SharedAlert>)>>,
 }
 
+/// Each destination has one for each alert, so it holds no `Instant`, which would double its size.
 struct SentAlert {
     alert: Arc<SharedAlert>,
-    next_send_time: Instant,
+    /// From the stream's `lookup_time` until the next event is due.
+    send_delay_ms: u32,
     /// Zero while the alert is active.
     cancellation_count: u8,
 }
+
+const _: () = assert!(size_of::<SentAlert>() <= 16);
 
 impl AlertStream {
     /// Also cancels what ended while the node was down, which a UDP client cannot notice.
@@ -69,19 +73,18 @@ impl AlertStream {
     /// Starts a new connection. It gets every active alert, and the cancellations that the previous
     /// one may have lost.
     pub fn repeat_alerts(&mut self) {
-        let now = Instant::now();
         self.due_indices.clear();
         for sent in &mut self.sent_alerts {
-            *sent = SentAlert::new(Arc::clone(&sent.alert), now);
+            *sent = SentAlert::new(Arc::clone(&sent.alert));
         }
         let ended_alerts = self.ended_alerts.replace(VecDeque::new());
-        self.add_new_alerts(ended_alerts.into_iter().flatten().map(|ended| ended.1), now);
+        self.add_new_alerts(ended_alerts.into_iter().flatten().map(|ended| ended.1));
         (self.sent_alerts).dedup_by(|left, right| left.alert.id == right.alert.id);
     }
 
     /// Counts earlier alerts as sent, so that those which are not active get cancelled. Only a
     /// node that can judge may call it.
-    fn adopt_earlier_alerts(&mut self, source: &EventSource, list: &AlertList, now: Instant) {
+    fn adopt_earlier_alerts(&mut self, source: &EventSource, list: &AlertList) {
         let mut adopted = Vec::new();
         source.handle.read_state(|state| {
             let receiver = self.earlier_alert_receiver.as_ref();
@@ -106,20 +109,16 @@ impl AlertStream {
             });
             adopted.extend(alerts.map(|alert| (locate_alert(&alert), convert_alert(&alert))));
         });
-        self.add_new_alerts(adopted.into_iter().map(SharedAlert::new), now);
+        self.add_new_alerts(adopted.into_iter().map(SharedAlert::new));
     }
 
-    fn add_new_alerts(&mut self, alerts: impl Iterator<Item = Arc<SharedAlert>>, now: Instant) {
+    fn add_new_alerts(&mut self, alerts: impl Iterator<Item = Arc<SharedAlert>>) {
         let sent_alerts = &mut self.sent_alerts;
         let new_alerts = Vec::from_iter(alerts.filter(|alert| {
             (sent_alerts.binary_search_by(|sent| sent.alert.id.cmp(&alert.id))).is_err()
         }));
         sent_alerts.reserve_exact(new_alerts.len());
-        sent_alerts.extend(
-            new_alerts
-                .into_iter()
-                .map(|alert| SentAlert::new(alert, now)),
-        );
+        sent_alerts.extend(new_alerts.into_iter().map(SentAlert::new));
         sent_alerts.sort_unstable_by(|left, right| left.alert.id.cmp(&right.alert.id));
     }
 
@@ -130,15 +129,17 @@ impl AlertStream {
         }
         let (list, now) = (source.alert_list.fetch_list()?, Instant::now());
         if list.is_complete {
-            self.adopt_earlier_alerts(source, &list, now);
+            self.adopt_earlier_alerts(source, &list);
         }
+        let elapsed = now - self.lookup_time.replace(now).unwrap_or(now);
+        let elapsed_ms = u32::try_from(elapsed.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
         self.sent_alerts.retain_mut(|sent| {
+            sent.send_delay_ms = sent.send_delay_ms.saturating_sub(elapsed_ms);
             match list.find_alert(&sent.alert.id).cloned() {
                 Some(active) if sent.cancellation_count == 0 => sent.alert = active,
-                Some(active) => *sent = SentAlert::new(active, now),
+                Some(active) => *sent = SentAlert::new(active),
                 None => {
-                    (sent.cancellation_count, sent.next_send_time) =
-                        (sent.cancellation_count + 1, now)
+                    (sent.cancellation_count, sent.send_delay_ms) = (sent.cancellation_count + 1, 0)
                 }
             }
             let is_finished = sent.cancellation_count > CANCELLATION_COUNT;
@@ -150,32 +151,30 @@ impl AlertStream {
         if let Some(ended_alerts) = &mut self.ended_alerts {
             ended_alerts.retain(|(time, _)| now - *time < ENDED_ALERT_RETENTION);
         }
-        self.add_new_alerts(list.alerts.iter().cloned(), now);
+        self.add_new_alerts(list.alerts.iter().cloned());
         let due_alerts = (0..)
             .zip(&self.sent_alerts)
-            .filter(|(_, sent)| sent.next_send_time <= now);
+            .filter(|(_, sent)| sent.send_delay_ms == 0);
         self.due_indices.extend(due_alerts.map(|(index, _)| index));
-        self.lookup_time = Some(now);
         Ok(())
     }
 
     pub fn encode_next_event(&mut self, source: &EventSource) -> Option<String> {
-        let now = self.lookup_time?;
         iter::from_fn(|| self.due_indices.pop_front())
-            .find_map(|index| self.sent_alerts[index as usize].encode_event(source, now))
+            .find_map(|index| self.sent_alerts[index as usize].encode_event(source))
     }
 }
 
 impl SentAlert {
-    fn new(alert: Arc<SharedAlert>, now: Instant) -> Self {
+    fn new(alert: Arc<SharedAlert>) -> Self {
         Self {
             alert,
-            next_send_time: now,
+            send_delay_ms: 0,
             cancellation_count: 0,
         }
     }
 
-    fn encode_event(&mut self, source: &EventSource, now: Instant) -> Option<String> {
+    fn encode_event(&mut self, source: &EventSource) -> Option<String> {
         let (location, alert) = &*self.alert.lock_content();
         let (unit, trust, now_ms) = source.handle.read_state(|state| {
             let unit = state.units.get(location.unit.to_index())?.as_ref()?;
@@ -189,11 +188,10 @@ impl SentAlert {
         // The own unit's alert may be at an unsigned position.
         let is_elsewhere = |at: &Fix| fix.is_none_or(|fix| fix.compute_distance_m(at) > 0.0);
         let fix = location.fix.filter(is_elsewhere).or(fix);
-        self.next_send_time = now + REPEAT_INTERVAL;
+        self.send_delay_ms = REPEAT_INTERVAL_MS;
         let style = &source.style;
         // The next repeat precedes this.
-        let validity_ms =
-            REPEAT_INTERVAL.as_millis() as i64 + i64::from(style.stale_after_s) * 1000;
+        let validity_ms = i64::from(REPEAT_INTERVAL_MS) + i64::from(style.stale_after_s) * 1000;
         let times_ms = [now_ms, now_ms + validity_ms];
         Some(match self.cancellation_count {
             0 => style.encode_alert(alert, &unit.profile, trust, fix, times_ms),
