@@ -179,6 +179,7 @@ How each was found, its cause, and its fix or why it has none.
 ### Delivery, radios and resources
 
 - [A constant delay throttled small fleets](constant-delay-throttled-small-fleets.md)
+- [Earlier pulls near the deadline](earlier-pulls.md)
 - [A listener under fading stopped asking near its deadline](fading-listener-backs-off.md)
 - [A flood could raise the cadence to four fixes for 20 s](fourth-fix-after-congestion.md)
 - [A full buffer counted as latency](full-buffer-counted-as-latency.md)
