@@ -25,6 +25,7 @@ The problem, the options with their numbers, and the choice. These shaped today'
 - [The search for slack in the 600-unit scenarios](slack-for-the-deadline.md)
 - [A unit that nobody hears](unheard-units.md)
 - [A link that comes up between two groups](new-link-between-groups.md)
+- [Earlier pulls near the deadline](earlier-pulls.md)
 
 ### IP radios
 
@@ -179,7 +180,6 @@ How each was found, its cause, and its fix or why it has none.
 ### Delivery, radios and resources
 
 - [A constant delay throttled small fleets](constant-delay-throttled-small-fleets.md)
-- [Earlier pulls near the deadline](earlier-pulls.md)
 - [A listener under fading stopped asking near its deadline](fading-listener-backs-off.md)
 - [A flood could raise the cadence to four fixes for 20 s](fourth-fix-after-congestion.md)
 - [A full buffer counted as latency](full-buffer-counted-as-latency.md)
