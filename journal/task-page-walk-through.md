@@ -15,6 +15,7 @@ A script ran each command block of the four exercise pages in one shell, in an e
 | 1 | The first draft, all five | Every block ran from the repository. The faults below appeared. |
 | 2 | The same four exercise pages again, because the script failed to read the corrected ones | The same. Chromium showed that the post's map asks for a token, and accepts the display's. |
 | 3 | The corrected exercise pages | Every block ran, and the alert log had only the emergency. |
+| 4 | The same with 0.4.0 | The same. |
 
 | Fault | Correction |
 | --- | --- |
@@ -39,6 +40,7 @@ It needed no correction of the page.
 | Checkpoints, from update hashes that it computed | 47 equal. One differed, of the cloned key |
 | Fingerprint groups; inventories' hashes; parity frames | 87; the first 5; the first 50 |
 | Summaries' checksums of the certificates | 2,689 |
+| In run 4's files: the export's sections and signature; message ids and bodies, of 8 of the 11 kinds; copies in `state/picture` | 24; 29; 12 |
 
-It did not check the aggregate signature, acknowledgements, receiver tags, proofs of work, receipts in runs, requests for heads, age offsets, message bodies, the backhaul, exports or `state/picture`.
+It did not check the aggregate signature, acknowledgements, receiver tags, proofs of work, receipts in runs, requests for heads, age offsets or the backhaul.
 The [rules](../docs/protocol.md) were compared with the source by reading alone, and nobody has implemented them from the text.
