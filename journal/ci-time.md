@@ -5,7 +5,7 @@
 `.ci/run` took 24 to 28 minutes on 32 cores, for about 200 processor minutes of work. It had two stages. The first ended with the
 longest simulation. In the second, eight scripts ran one after another, although most wait for real time.
 
-## The schedule
+## The first concurrent schedule
 
 Each job starts once what it needs is built. The run at 8d2633a passed in **561 s**, from a fresh clone, while other work kept many cores
 busy. It is one run. It includes [cheaper simulations](simulator-cpu.md#toward-a-third-of-the-cost) and the removal of the frozen protocols, so
@@ -26,6 +26,16 @@ inside `cargo test` keep off the checks' cores. Below 16 cores the jobs run one 
 
 Cargo locks a target directory, so the linters and the fuzz tests have their own. `cargo-nextest` would run the test binaries at the same
 time, but CI must run the README's command. The simulated fleets share one binary instead.
+
+## Two stages again
+
+That schedule took 601 s at 311c50b4, and its real processes ran at a load average of 180, beside compilers and with 21 GB in use. The nodes of `firemesh run` and of the black box lower their own
+priority, and each node its verification, so a compiler at nice 19 is no weaker than they are. [Tests failed now and then](intermittent-tests.md).
+
+Now the builds, linters and simulations come first, and only the release build has priority among them. After a `sync`, `cargo test` and the checks run, each on its half of the cores as before.
+That run's 283 processor minutes suggest 12 to 13 minutes. This is an estimate.
+
+A fixed share of the cores for the simulations was not tried: it leaves the disk and the memory shared, and was estimated to take as long.
 
 ## The cost of `cargo test`
 

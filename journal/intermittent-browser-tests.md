@@ -29,3 +29,8 @@ These races were found by reading, and never seen:
 | Packages were unpacked while real nodes called `fsync` | They are installed during the builds |
 
 `npm ci --silent` also hid its own errors, and `findOnMap` had no timeout.
+
+## The rate of that defect
+
+CI failed twice in the map's check at 55ba2a2, and neither log was kept. There, the later report's test alone failed 12 of 90 runs, and was the only failure in two full runs. With the fix it passed 50 of 50 beside them.
+No other cause was found. At 13%, two failures in a row are unlikely, so another cause is not excluded.
