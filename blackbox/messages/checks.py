@@ -56,6 +56,9 @@ class MessageChecker:
         }
         # By zone id and device.
         self.zone_last_shown_ms: dict[tuple[str, str], int] = {}
+        # By unit id and device.
+        self.last_duty_states: dict[tuple[int, str], str] = {}
+        self.duty_change_ms: dict[tuple[int, str], int] = {}
 
     def check_views(self) -> None:
         for view in self.world.events_by_kind["message_view"]:
@@ -65,11 +68,20 @@ class MessageChecker:
                 self.record_result(claim[0], view, claim in sent_claims, f"shows unsigned {claim}")
                 if claim[0] == "zone":
                     self.zone_last_shown_ms[claim[1], view["device"]] = view["time_ms"]
+                if claim[0] == "duty":
+                    self.track_duty_change(view, claim)
             if self.world.devices[view["device"]].running.covers(view["sent_ms"], view["time_ms"]):
                 for message in sent:
                     self.check_message(view, message, sent)
                 self.check_silent_units(view, sent)
                 self.check_zones(view, [each for each in sent if each["topic"] == "zone"])
+
+    def track_duty_change(self, view: Event, claim: list[Any]) -> None:
+        """Two messages can make the same claim, so only the views tell when it has returned."""
+        key = (claim[1], view["device"])
+        if self.last_duty_states.get(key, claim[2]) != claim[2]:
+            self.duty_change_ms[key] = view["time_ms"]
+        self.last_duty_states[key] = claim[2]
 
     def check_message(self, view: Event, message: Event, sent: list[Event]) -> None:
         claim = get_claim(message)
@@ -94,12 +106,13 @@ class MessageChecker:
             is_listed = ["emergency", signer] in view["alerts"]
             is_first = is_listed and view["alerts"][0][0] == "emergency"
             self.record_result(topic, view, is_first, f"does not alert first on unit {signer}")
-        start_ms = self.find_holding_start_ms(message, view["device"], view)
+        start_ms = self.find_holding_start_ms(message, view["device"], view) or 0
+        start_ms = max(start_ms, self.duty_change_ms.get((subject, view["device"]), 0))
         if (
             topic == "duty"
             and value != "on_duty"
             and claim in view["claims"]
-            and view["sent_ms"] >= max(start_ms or 0, message["time_ms"]) + CLEAR_DELAY_MS
+            and view["sent_ms"] >= max(start_ms, message["time_ms"]) + CLEAR_DELAY_MS
         ):
             is_quiet = ["overdue", subject] not in view["alerts"]
             self.record_result(topic, view, is_quiet, f"alarms on stood-down unit {subject}")
