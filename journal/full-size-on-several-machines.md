@@ -15,3 +15,5 @@ Each was written before its machines were started.
    Four whole runs have one of them changed, or none.
 6. The air's log shows a storm of status frames from 10 s after a change of the hop key. If large groups send those within the budget of announcements, do the surges stop being late?
    Three seeds run with that change. Their runs without it are those of questions 1 and 5, and one more.
+7. With the lighter link, is a run of four nets valid, what is each kind of node's peak memory, and what does a power cut of a hub's or a gateway's machine cost?
+8. Both runs were invalid, because their hosts took up to 47% of machines that needed 60%. What do four nets do on 42 machines, chosen among 50 by their steal under load?
