@@ -17,3 +17,153 @@ Each was written before its machines were started.
    Three seeds run with that change. Their runs without it are those of questions 1 and 5, and one more.
 7. With the lighter link, is a run of four nets valid, what is each kind of node's peak memory, and what does a power cut of a hub's or a gateway's machine cost?
 8. Both runs were invalid, because their hosts took up to 47% of machines that needed 60%. What do four nets do on 42 machines, chosen among 50 by their steal under load?
+9. What does the main job do on the final code, on new seeds, with and without a power cut?
+
+## The machines
+
+All are virtual, with 8 AMD EPYC cores and 32 GiB, and 1 to 2 ms apart through tunnels that use their cores. They are Zen 4 with AVX-512 unless stated.
+**Every group had a machine whose host took 8 to 47% of its time**, while the median machine lost 1 to 7%. Speeds vary between machines and between runs.
+No seed was tuned on. No run broke authenticity, monotonicity or accountability, or marked an honest key.
+
+```sh
+firemesh run scenarios/NAME.toml --seed SEED --output DIR --machine-count N --listen 0.0.0.0:7700
+python3 -m blackbox incident DIR --seed SEED --machines A,B,... --state-directory STATE
+benchmarks/machine_usage.py 900 > usage-INDEX.jsonl       # on every machine
+benchmarks/machine_table.py --run DIR usage-*.jsonl
+```
+
+A power cut kills a machine's processes and drops its unsynced writes.
+
+## The main job
+
+### The gap was the daemon
+
+| Run at 311c50b4, on 8 machines | Seed | Late | Silent units missed | Airtime | Where the late ones were |
+| --- | --- | --- | --- | --- | --- |
+| `blackbox incident` | 1101 | 0.73% | 16,904 | 83% | 50% after the surge, 33% after the blackout, 15% after the drones' start |
+| The same, with a power cut from 102 to 113 s | 1102 | 0.87% | 96 | 82% | 46%, 7% and 40% |
+| `run target/ip-blackbox-600` | 1101 | 0.34% | 0 | 76% | 50% after the drones' start, 41% at the change of the hop key, 2% after the surges |
+| `sim` of that | 1101 | 0.094% | 682 | 73% | 18% after the drones' start, 38% at the partition's start, 37% after the surge |
+| `run ip-wifi-600` | 1101 | 0.0032% | 0 | 71% | One burst of pulls |
+
+The machines were 26 to 50% busy, and the black box was as late as its best run on one machine. So the host explains 9.5%, and not 0.7%.
+The twin's 0.009% was one seed. A first start of `ip-wifi-600` waited for a minute, because its machines had joined the previous run's launcher and been refused.
+
+These runs of seed 1101 used an altered copy of the checker, which also logged each frame's sender, length and wait:
+
+| Change | Late | Late entries after the surges of 82% |
+| --- | --- | --- |
+| Only surges, 115 s, with replays | 2.3%, nearly all after a start of 12 s | 900, none and 5,400 |
+| Without replays | 3.3% | 200, none and 10,800 |
+| With only old replays, on 7 machines | 2.7% | 200, none and 3,300 |
+| The whole schedule, unchanged | 0.82% | 36,100 |
+| The clone and the thief are killed at 174 s | 0.63% | 18,000 |
+| The air serves its queues as the simulator does | 0.36% | 3,800 |
+| No revocation | 0.20% | 8,600 |
+
+I took the first three rows to clear the replays. That was wrong: they matter only after a change of the hop key, and those runs had none. The log showed it.
+In every whole run, frames of 30 bytes rose from 8 to 130 a second at 187 s, also without the revocation. That is when the UDP radio stops accepting the key that the rotation replaced.
+Replays under that key then reach each node about twice in four seconds, and cannot be decrypted. Each node took that as a sign of a missed key, and about eight in each neighbourhood sent a status in the first millisecond of each fallback window.
+In the surge few heard the others, so more did: 350 a second, and 28% of the airtime in the worst seconds. The simulator has no undecryptable frames. An outsider needs no replay for this, only junk.
+
+The checker's air is also harder on forwarders than the simulator's. Under start-time fair queueing, a radio with nothing queued goes first, so uplinks overtake every bundle. It was left so.
+
+### The fix
+
+| Option | |
+| --- | --- |
+| Keep earlier keys, and ignore what they decrypt | Not built. Junk would still cause it, and each kept key adds to the cost of junk |
+| Ask only if most of the roster is missing from the picture | Not built. A surge empties the picture, which is when the statuses hurt most |
+| **A node with authentic frames and 16 neighbours asks within the 0.5% of announcements** | Chosen. An isolated node, a small group, and one that is told of a later epoch still ask at once |
+
+| Seed | Late before | After | Late entries after the surge and the blackout, before and after |
+| --- | --- | --- | --- |
+| 1101 | 0.73%, 0.82% | 0.13% | 62,000 and 58,000; 700 |
+| 1102 | 0.87%, with a power cut | 0.07% | 44,000; 400 |
+| 1103 | 0.66% | 0.19% | 49,000; 4,800 |
+
+The runs after the fix, and seed 1103 before it, ran at the same time on Zen 5 machines. The other earlier runs had slower ones.
+
+## The other scenarios
+
+| Run | Seed | Commit | Machines | p50 / p90 / p99 / last, ms | Limit, ms | Late | Within 1.5 km | Silent units missed | Peak memory |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `target/large-fire-800` | 1101 | 311c50b4 | 9 | 1,358 / 2,018 / 2,326 / 3,310 | 930 (1,740) | 0.0013% | 0 | 1,927 | 38.5 MiB |
+| | 1102 | 311c50b4 | 14 | 1,353 / 1,986 / 2,308 / 3,670 | | 0.0001% | 0 | 902 | 38.0 MiB |
+| `target/large-fire-thinned-1200` | 1101 | 311c50b4 | 14 | 1,992 / 3,977 / 4,869 / 9,501 | 1,486 (1,886) | 0.0036% | 0.055% | 4,106 | 40.4 MiB |
+| `target/evacuation-600` | 1101 | 311c50b4 | 7 | 1,383 / 2,034 / 2,388 / 5,265 | 921 (1,729) | 0.0021% | 0.0082% | 0 | 33.4 MiB |
+| `target/four-nets-2400`, with a power cut | 1106 | 49421078 | 45 | 2,863 / 9,297 / 13,135 / never | 3,700 (6,400) | 0.20% | 0.037% | 35,505 | **68.9 MiB** |
+
+All broke `delivery`. The limits are counted as in [the first table](where-the-time-goes.md) and, for four nets, as in [the imports' journal](imports.md#where-the-time-goes).
+The figure in brackets is for the protocol's own four fixes per signature, or its own share for imports. The 1,200 units have 10 s beyond 1.5 km, and the nets 15 s for far units.
+
+`messages` held wherever it was tested, except in the first run of four nets below. In `evacuation-600` the last emergency took 674 ms, the order 260 ms, and the last acknowledgement 6.3 s.
+
+### Four nets took six runs
+
+| Seed | Machines | Change | Busy: median, worst | Harness lag | Late | Largest node |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1101 | 24 | | 77%, 91% | **649 ms** | 24% | 89.6 MiB |
+| 1102 | 32 | A lighter link | 65%, 81% | **337 ms** | 0.31% | 66.1 MiB |
+| 1103 | 32 | Three hosts took 36 to 44% | 67%, 99% | **281 ms** | 5.0% | 68.4 MiB |
+| 1104 | 32 | The same machines, and a power cut of a hub's from 88 to 96 s | 67%, 99% | **708 ms** | 7.5% | 94.0 MiB |
+| 1105 | 45 | Zen 3 and 4 with AVX2 only. The four of 50 with the most steal were left out | | **540 ms** | 3.5% | 66.2 MiB |
+| 1106 | 45 | Those, with `--batch-interval-ms 20`, and a power cut of a gateway's machine from 88 to 96 s | 50%, 64% | 198 ms | 0.20% | 68.9 MiB |
+
+A lag over 250 ms makes a run invalid, so only the last one counts. The lag is not neutral: nodes read it as a full channel, and gateways then import less.
+
+At first each machine sent 12 Mbit/s of feeds in small packets, and the first machine received 280. Feeds now wait for the next echo or frame, and zstd's window is 16 MiB and not 0.5.
+A machine with a quarter fewer nodes then sent 2.1 Mbit/s. The two changes were not measured apart. That window on the first machine's side raised its writers' time by a third for each link, and was dropped.
+What remains is the first machine's own output: a batch for each machine on every tick, which queued for up to 160 ms in its tunnel. I suspected that the recorder's real-time threads starved the tunnel,
+but at normal priority, for the second half of seed 1105, the lag stayed at 140 to 280 ms. A quarter of the ticks was enough.
+
+## Where the time goes
+
+Milliseconds as p50 / p90 / p99 / last of the traced pairs. In brackets is the share of the late pairs whose largest phase after the signature is this one.
+
+| Phase | `large-fire-800`, seed 1101 | `large-fire-thinned-1200` | `evacuation-600` | `four-nets-2400`, seed 1106 |
+| --- | --- | --- | --- | --- |
+| `signature` | 500 / 1500 / 1500 / 1500 | 500 / 1500 / 1500 / 1500 | 500 / 1500 / 1500 / 1500 | 1000 / 1500 / 1500 / 1500 |
+| `lost_uplink` | 0 / 0 / 0 / 2000 | 0 / 0 / 0 / 2000 | 0 / 0 / 0 / 500 | 0 / 0 / 0 / 2000 |
+| `lost_bundle` | 0 / 0 / 0 / 500 | 0 / 2000 / 2000 / 6000 | 0 / 0 / 0 / 2000 (75%) | 0 / 8000 / 10001 / 18000 (84%) |
+| `uplink_turn` | 75 / 127 / 141 / 168 | 112 / 189 / 209 / 414 | 86 / 145 / 160 / 194 | 81 / 110 / 141 / 182 |
+| `uplink_air` | 3 / 12 / 25 / 134 | 8 / 21 / 48 / 227 | 6 / 17 / 30 / 139 | 8 / 17 / 30 / 203 |
+| `uplink_repeats` | 0 / 155 / 318 / 787 (6%) | 0 / 236 / 548 / 1593 (27%) | 0 / 172 / 322 / 538 | 0 / 239 / 483 / 1426 (1%) |
+| `collector_hold` | 194 / 265 / 475 / 659 | 272 / 395 / 650 / 1980 (40%) | 200 / 290 / 398 / 620 | 202 / 275 / 375 / 1178 |
+| `node_queue` | 2 / 30 / 73 / 370 | 4 / 98 / 402 / 1319 | 1 / 14 / 51 / 200 | 100 / 635 / 1012 / 11979 (2%) |
+| `radio_queue` | 7 / 34 / 99 / 255 | 32 / 197 / 359 / 537 | 5 / 36 / 105 / 158 | 44 / 115 / 186 / 355 |
+| `air` | 7 / 11 / 15 / 19 | 7 / 12 / 15 / 19 | 6 / 11 / 15 / 19 | 8 / 11 / 15 / 19 |
+| `repeats` | 37 / 213 / 418 / 871 | 26 / 380 / 949 / 2745 (15%) | 40 / 229 / 439 / 909 | 84 / 403 / 764 / 1574 (1%) |
+| `pull` | 0 / 0 / 333 / 1408 (94%) | 0 / 0 / 572 / 2272 (5%) | 0 / 0 / 392 / 1298 (25%) | 0 / 0 / 572 / 1763 (4%) |
+| `verification` | 67 / 149 / 352 / 699 | 48 / 156 / 401 / 1844 (13%) | 61 / 136 / 362 / 728 | 68 / 131 / 351 / 5602 (7%) |
+| `backhaul` |  |  |  | 219 / 305 / 463 / 922 |
+
+Shares of the time after the warm-up, as the median and the worst node or machine:
+
+| | 800 | 1,200 | `evacuation-600` | Four nets |
+| --- | --- | --- | --- | --- |
+| A node computes | 2.8, 6.1% | 3.7, 8.9% | 3.0, 4.6% | 6.6, 18.9% |
+| of which verification, on average | 1.6% | 2.1% | 1.6% | 5.0% |
+| It waits for a processor | 8.6, 18% | 11, 44% | 7.0, 18% | 7.3, 21% |
+| The same for the observers that were late most often | 8.7% | 32% | 12% | 17% |
+| Its radio is on air | 0.04, 3.8% | 0.04, 3.8% | 0.06, 1.4% | 0.04, 3.4% |
+| Its radio waits for the air | 0.6, 19% | 1.3, 40% | 1.5, 11% | 1.1, 30% |
+| Its counter's and its store's threads are on disk | 0.2 + 0.1% | 0.2 + 0.2% | 0.2 + 0.5% | 0.3 + 0.4% |
+| A machine is busy | 37, 55% | 52, 67% | 42, 75% | 50, 64% |
+| of which steal | 2, 20% | 5, 23% | 3, 32% | 2, 13% |
+| Airtime | 68% | 85% | 74% | 85% |
+| of which lost, and the frames' overhead | 22 + 9% | 29 + 12% | 22 + 16% | 26 + 10% |
+
+For the rest of the time a node waits for a frame or a timer. No thread waited on a full socket.
+
+### Why the last were last, and the next doubling
+
+- **800 units.** The late pairs lost every copy of a bundle and waited 1.1 s for a pull. Their observers were no slower than others. The misses of silent units are the new shift's, which waits over 10 s for the grounded aircraft.
+  A doubling does not fit the channel: the floor is 48% at 800 units and 77% at 1,200, half of it uplinks.
+- **1,200 units.** 98% of the late pairs follow the new shift's start in the camp, at the collectors and in repeated uplinks. The observers that were late most often waited three times as long for a processor, so the host has a part.
+  Thinning leaves the uplinks, which alone would take 78% at 2,400 units. Memory and processors are far from their limits.
+- **`evacuation-600`.** 858 of the 866 late pairs were at the viewer, which did not get bundles that its neighbours had. The messages made no burst of late positions.
+- **Four nets.** 86% of the late pairs fall between 76 and 104 s, around the end of the backhaul's outage and the power cut, and 84% waited for an import that their gateway skipped.
+  The channel is at 85% against 77% in `sim`, so imports get less, and the p99 is 13.1 s against 9.5. **The imports' airtime limits the next doubling, and memory is at its limit already.**
+  The median node has 47 MiB, and 59 in an overloaded run. A hub that restarts and catches up passed 64 MiB in all six runs, and the command post did in the last. The cause was not traced.
+  For the harness, the limit is the first machine, whose output grows with the frames times the machines, and whose record took 3.4 GB and two minutes to check.
