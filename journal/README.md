@@ -111,6 +111,7 @@ The problem, the options with their numbers, and the choice. These shaped today'
 - [Rogues, defences and tests for `rotating`](rotating-rogues.md)
 - [Open bugs kept CI from passing](expected-failures.md)
 - [CI's wall time](ci-time.md)
+- [Real-process tests that failed now and then](intermittent-tests.md)
 
 ## Designs that lost
 
