@@ -95,3 +95,21 @@ it does before the drawing is on the disk: 41 of 84 such kills lost the zone. Th
 | `a_retired_key_gets_one_answer_...`, `a_listener_answers_only_...` | The two properties that the first review found lost are back, with their tests. |
 | The codec's generators | A checkpoint has under 126 slots, since 126 now marks an extension. Nodes end a span after 61. |
 | The checker | It only adds counts, and the entitlements of zones and traffic reports. |
+
+## From 54c62cd to 510e710
+
+Model-labelled, by the same model and method. It wrote the changes that the last section lists as restored, and six new tests, so **no other model has reviewed those**.
+
+No limit, seed or workload of a simulation changed, and no test that passed is newly marked. Two expected failures now pass with the same assertions: the all-clear before the zones, and a revoked key's withdrawal.
+
+| Change | Verdict |
+| --- | --- |
+| The black box's `messages` schedule shifts its later steps if a restart is slow | As strict. The deadlines are the same, and a catch-up is now judged before the cancellation that would excuse it. |
+| The black box times a stand-down's quiet from the last change that the node shows, and counts a booting node's zone towards its alert's delay | **Slightly weaker**, to end two false verdicts. Each restarts a delay of 4 s. A node that shows a wrong state still fails the check of that claim. |
+| The black box requires only the checks of the topics that a run has sent | Needed for the check of zones. A schedule that lost a whole topic would no longer be invalid. |
+| `node_with_5000_heard_units_and_64_slow_clients_of_both_kinds_...` | New and **ignored**, because the peak varies by about its margin. So nothing in CI guards that memory fix as a whole. Two unit tests guard parts of it, and the older test has the same workload. |
+| Two tests of power cuts wait until the machine's nodes have exited | As strict. The old processes still held their ports and locks. |
+| Field tests get distinct addresses, and wait for their own node's log | Stricter. Another test's node could answer before. |
+| Three tests of the state directory's version | They follow version 3, and one now covers both earlier releases. |
+| `.ci/run` runs real processes after the builds and simulations | The same steps and limits, and more unit tests of the black box. The tests of real processes now meet less load. |
+| Renamed fields, shared helpers, and `excluded_keys` in literals | No change. The largest zone now has a full list of those keys. |

@@ -49,3 +49,19 @@ A push that is lost costs a digest, a request and an answer, which take 1 to 3 s
 | 211 exports of a node that runs and is killed eight times | All valid, with no unreadable bundle. A missing directory, an existing file and another incident's state are refused. |
 | 51 variants of a unit list with roles, divisions and nets, and 68 of a GeoJSON and a KML file of zones | No misread, except that the role "command." or one in full-width letters grants nothing, silently. Each rejection names its cause. |
 | The chain of `neighbours_that_all_lack_a_head_...`, seeds 1 to 1,500 in `sim` | No violation of monotonicity, authenticity or accountability. An intermediate build once had one with seed 115. That build was not run again, so its cause is not known. |
+
+## The repeat on the final code
+
+These ran on 510e710, with the same relay.
+
+| Attempt | Result |
+| --- | --- |
+| At 40% loss, a command key withdraws a safety zone and is revoked, while the zone's signer and a crew are away. Two runs | All five nodes, a new one too, had the withdrawal 3.4 and 3.6 s after the heal. The same zone could be marked again. |
+| Twelve starts on an empty disk beside 64 zones, of which 60 are large | The alerts were complete after 11.8 to 12.7 s, each time with all 64. |
+| A key rotation in each of those runs | The unit was at most 1.4 s old at three other nodes. |
+| A gateway's outage of 65 s, in which a crew stops | The post's history read complete 10.6 s after the return, and had all of that crew's positions. It read incomplete once more, for 9 bundles, 3.5 s later. |
+| The 14 nodes' faults for 130 s, with emergencies and three or four rotations, and then the clone. Two seeds | No honest mark, wrong age or lost emergency. All nodes had one hop key, and marked the clone within 3.9 s. Four seeds on dd2c6d1 held too. |
+| The revoked and the rotated hub, `plan --net`, a lone node's own report and a viewer's airtime | As fixed or described above |
+
+A third run of the zones was void, because a port that the test had chosen was taken, and its node exited with that cause. Two earlier runs of the empty disks read a wrong field of the alerts, and two a wrong condition.
+Not repeated by hand: the deletion in TAK, the memory beside slow clients, and the recovery of a hop key in a large group.
