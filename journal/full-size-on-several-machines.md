@@ -22,7 +22,7 @@ Each was written before its machines were started.
 ## The machines
 
 All are virtual, with 8 AMD EPYC cores and 32 GiB, and 1 to 2 ms apart through tunnels that use their cores. They are Zen 4 with AVX-512 unless stated.
-**Every group had a machine whose host took 8 to 47% of its time**, while the median machine lost 1 to 7%. Speeds vary between machines and between runs.
+**Most groups had a machine whose host took 10 to 47% of its time**, while the median machine lost a few percent. Speeds vary between machines and between runs.
 No seed was tuned on. No run broke authenticity, monotonicity or accountability, or marked an honest key.
 
 ```sh
@@ -63,7 +63,7 @@ These runs of seed 1101 used an altered copy of the checker, which also logged e
 
 I took the first three rows to clear the replays. That was wrong: they matter only after a change of the hop key, and those runs had none. The log showed it.
 In every whole run, frames of 30 bytes rose from 8 to 130 a second at 187 s, also without the revocation. That is when the UDP radio stops accepting the key that the rotation replaced.
-Replays under that key then reach each node about twice in four seconds, and cannot be decrypted. Each node took that as a sign of a missed key, and about eight in each neighbourhood sent a status in the first millisecond of each fallback window.
+Replays under that key then reach each node up to once a second, and cannot be decrypted. Each node took that as a sign of a missed key, and about eight in each neighbourhood sent a status in the first millisecond of each fallback window.
 In the surge few heard the others, so more did: 350 a second, and 28% of the airtime in the worst seconds. The simulator has no undecryptable frames. An outsider needs no replay for this, only junk.
 
 The checker's air is also harder on forwarders than the simulator's. Under start-time fair queueing, a radio with nothing queued goes first, so uplinks overtake every bundle. It was left so.
@@ -163,7 +163,7 @@ For the rest of the time a node waits for a frame or a timer. No thread waited o
 - **1,200 units.** 98% of the late pairs follow the new shift's start in the camp, at the collectors and in repeated uplinks. The observers that were late most often waited three times as long for a processor, so the host has a part.
   Thinning leaves the uplinks, which alone would take 78% at 2,400 units. Memory and processors are far from their limits.
 - **`evacuation-600`.** 858 of the 866 late pairs were at the viewer, which did not get bundles that its neighbours had. The messages made no burst of late positions.
-- **Four nets.** 86% of the late pairs fall between 76 and 104 s, around the end of the backhaul's outage and the power cut, and 84% waited for an import that their gateway skipped.
+- **Four nets.** 90% of the late pairs fall between 76 and 104 s, around the end of the backhaul's outage and the power cut, and 84% waited for an import that their gateway skipped.
   The channel is at 85% against 77% in `sim`, so imports get less, and the p99 is 13.1 s against 9.5. **The imports' airtime limits the next doubling, and memory is at its limit already.**
-  The median node has 47 MiB, and 59 in an overloaded run. A hub that restarts and catches up passed 64 MiB in all six runs, and the command post did in the last. The cause was not traced.
+  The median node has 47 MiB, and the largest with a radio had 59 in an overloaded run. A hub that restarts and catches up passed 64 MiB in all six runs, and the command post did in the last. The cause was not traced.
   For the harness, the limit is the first machine, whose output grows with the frames times the machines, and whose record took 3.4 GB and two minutes to check.
