@@ -84,6 +84,54 @@ The checker's air is also harder on forwarders than the simulator's. Under start
 
 The runs after the fix, and seed 1103 before it, ran at the same time on Zen 5 machines. The other earlier runs had slower ones.
 
+### The final code
+
+Commit 510e7108, with the unaltered checker, on 8 machines each. These were Zen 3, with AVX2 only. **No run passed.** The aim is 0.01% late and no age over 5 s.
+
+| `blackbox incident` | Late | Of them, within 8 s of the drones' start | Silent units missed | Age: p99, greatest | Airtime | Peak memory | Most steal of a machine |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Seed 1111 | 0.14% | 68% | 138 | 2.5 s, 25 s | 83% | 37.3 MiB | 4% |
+| 1112 | 0.20% | 95% | 90 | 2.5 s, 27 s | 82% | 37.0 MiB | 12% |
+| 1113 | 0.18% | 77% | 157 | 3.0 s, 25 s | 81% | 37.4 MiB | 8% |
+| 1114, with a power cut from 148 to 159 s | 0.11% | 47% | 4 | 3.0 s, 16 s | 82% | 37.1 MiB | 14% |
+
+Every other check held, also through the power cut, except that `growth` and those of messages check nothing in `incident`.
+
+| `run` | Seed | p50 / p90 / p99 / last, ms | Late | Silent units missed | Airtime | Cores a node | Most steal of a machine |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `target/ip-blackbox-600` | 1111 | 1,401 / 2,098 / 2,585 / 4,973 | 0.14% | 1 | 79% | 0.036 | 14% |
+| | 1112 | 1,392 / 2,065 / 2,537 / never | 0.17% | 1 | 77% | 0.036 | 11% |
+| | 1113 | 1,385 / 2,037 / 2,478 / 6,300 | 0.14% | 0 | 77% | 0.034 | 14% |
+| `ip-wifi-600` | 1111 | 1,402 / 2,112 / 2,645 / never | **0.20%** | 0 | 76% | 0.038 | 27% on two |
+| | 1112 | 1,367 / 2,024 / 2,366 / 4,096 | 0.0007% | 0 | 71% | 0.035 | 7% |
+| | 1113 | 1,359 / 2,002 / 2,320 / 3,304 | 0.0002% | 0 | 71% | 0.033 | 2% |
+
+The limit is 921 ms, or 1,729 ms at four fixes per signature, so the p99 is 2.5 to 2.9 times the first and 1.3 to 1.5 times the second. In `ip-wifi-600` with seed 1111, one origin also made no update for one fix.
+The burst at the change of the hop key, 149,000 pairs on seed 1101, did not recur: these three had 0 to 1,800. It was a queue of 500 ms for one second, whose frames were not identified, and `sim` does not show it.
+
+| Phase: p50 / p90 / p99 / last, and the share of late pairs in which it is the largest | `target/ip-blackbox-600`, seed 1112 | `ip-wifi-600`, seed 1112 |
+| --- | --- | --- |
+| `signature` | 500 / 1500 / 1500 / 1500 | 500 / 1500 / 1500 / 1500 |
+| `lost_uplink` | 0 / 0 / 0 / 2000 (13%) | 0 / 0 / 0 / 0 |
+| `lost_bundle` | 0 / 0 / 0 / 2000 (12%) | 0 / 0 / 0 / 0 (54%) |
+| `uplink_turn` | 83 / 143 / 157 / 189 | 83 / 142 / 157 / 185 |
+| `uplink_air` | 7 / 20 / 37 / 339 | 6 / 17 / 30 / 135 |
+| `uplink_repeats` | 0 / 185 / 366 / 1293 (1%) | 0 / 169 / 322 / 656 (31%) |
+| `collector_hold` | 201 / 295 / 506 / 1501 (6%) | 198 / 282 / 346 / 677 |
+| `node_queue` | 1 / 18 / 83 / 713 (1%) | 1 / 16 / 63 / 323 |
+| `radio_queue` | 6 / 56 / 185 / 365 | 5 / 33 / 120 / 235 |
+| `air` | 6 / 11 / 16 / 20 | 6 / 11 / 15 / 21 |
+| `repeats` | 25 / 249 / 539 / 1549 (16%) | 28 / 201 / 464 / 1023 (1%) |
+| `pull` | 0 / 0 / 493 / 1861 (52%) | 0 / 0 / 338 / 1035 (14%) |
+| `verification` | 65 / 147 / 381 / 902 | 67 / 141 / 360 / 644 |
+
+In the first, the median node computed for 3.3% of the time, waited for a processor for 9.2%, was on air for 0.1%, and had a frame waiting for 2.7%. Its counter's and store's threads were on disk for 0.5%. Otherwise it waited for a frame or a timer.
+The machines were 33 to 50% busy. The observers that were late most often computed and waited as much as the others.
+
+**What stands in the way is the drones' start.** It has 55 to 82% of the late pairs of `run`, and most late entries of the black box. When the last of 180 drones has started, the channel stays full for about 6 s more,
+with 20 to 40 senders of long frames in each second against 15 in the calm. The next cause is the lack of slack: the calm channel is 70 to 80% full, so any restart or partition makes a few thousand pairs wait for repeats and pulls.
+A doubling does not fit: the floor is 46% at 600 units, with 30 points for uplinks.
+
 ## The other scenarios
 
 | Run | Seed | Commit | Machines | p50 / p90 / p99 / last, ms | Limit, ms | Late | Within 1.5 km | Silent units missed | Peak memory |
