@@ -16,6 +16,8 @@ A script ran each command block of the four exercise pages in one shell, in an e
 | 2 | The same four exercise pages again, because the script failed to read the corrected ones | The same. Chromium showed that the post's map asks for a token, and accepts the display's. |
 | 3 | The corrected exercise pages | Every block ran, and the alert log had only the emergency. |
 | 4 | The same with 0.4.0 | The same. |
+| 5 | All five with the final code, at a load average of about 70, and three nodes on a bridge for the radio's page | One command failed: the crew acknowledged an order that had not reached it yet. |
+| 6 | The exercise pages, with a wait after that order | Every block ran. |
 
 | Fault | Correction |
 | --- | --- |
@@ -24,6 +26,7 @@ A script ran each command block of the four exercise pages in one shell, in an e
 | A copy of a recovered device's state directory cannot be exported alone | The page names the three other files |
 | Two nodes both warn of `few neighbours`, and show no count for the first seconds | The check uses three, after 20 s |
 | The distance at which `fleet` warns of loss, 50%, was given as the range for `plan`, which assumes none | The range is where the loss starts to rise |
+| An order was acknowledged within milliseconds of being sent | A wait of 3 s, as after the other messages |
 | `openssl`, a `cd`, the end of the exercise and the alerts of a backhaul outage were not stated | Stated |
 
 Not followed: installing the package, the steps "in the field", and the range measurement, since the test's kernel had no `netem`.
@@ -31,7 +34,7 @@ Not followed: installing the package, the steps "in the field", and the range me
 ## The formats
 
 A Python decoder of 256 lines, which shares no code with firemesh, read 7,607 frames and the files of eight real nodes at 30% loss. They had a partition, an emergency, a perimeter, a late enrolment, a clone and a revocation.
-It needed no correction of the page.
+It needed no correction of the page. The counts below are of its first run. A second, with the final code, read 6,874 frames without an error, three of them requests for heads.
 
 | Checked | Count |
 | --- | --- |
@@ -42,5 +45,5 @@ It needed no correction of the page.
 | Summaries' checksums of the certificates | 2,689 |
 | In run 4's files: the export's sections and signature; message ids and bodies, of 8 of the 11 kinds; copies in `state/picture` | 24; 29; 12 |
 
-It did not check the aggregate signature, acknowledgements, receiver tags, proofs of work, receipts in runs, requests for heads, age offsets or the backhaul.
+It did not check the aggregate signature, acknowledgements, receiver tags, proofs of work, receipts in runs, age offsets or the backhaul.
 The [rules](../docs/protocol.md) were compared with the source by reading alone, and nobody has implemented them from the text.
