@@ -32,6 +32,19 @@ At 0.3.0, 24 of the first two suites' 28 failed. In each of the 11 that do not p
 
 Two first attempts at a copy were wrong: one still waited for hop key 1, and one had a misspelt path.
 
+**The repeat on the final code, 510e710,** gave the same results, for the copies too, but for one more failure: 170 cases and 178 controls pass.
+`perimeter_fills_channel` submits an 11 kB perimeter to 40 units that share 217 kbit/s at 40% loss, and allows no entry over 3.5 s old. All 40 nodes got the perimeter,
+but 64 of about 90,000 sampled entries were late. Further runs measured how often, nine at a time on 14 cores:
+
+| Build | Perimeter | Runs | Runs with late entries |
+| --- | --- | --- | --- |
+| 510e710 | 11 kB | 7 | 2, with 64 and 8 entries |
+| 510e710 | Four vertices | 8 | 0 |
+| 311c50b | 11 kB, four vertices | 1, 1 | 0 |
+| 0.3.0 | 11 kB | 5 | 0 |
+
+The case is right. The cause is unknown, and these few runs neither show nor exclude a regression. It was found after the last change of code, so it has no expected failure.
+
 ## Load runs
 
 Clients record every node's picture and status twice a second, and sample its alerts, tracks, events and CoT, while nodes are killed, paused, cut off, cloned, rotated, revoked and flooded.
@@ -49,8 +62,12 @@ The loss is 40%. Up to 67 clauses judge the record.
 | 1207 | dd2c6d1 | 30, 200 | 172,514 | Passes |
 | 1208 | dd2c6d1 | 24, 240, with restarts of all | 79,454 | 205 false suspicions. Passes with adaptation 4. |
 | 1209 | dd2c6d1 | 60, 150 | 675,946 | Passes |
+| 1210 | 510e710 | 30, 150 | 127,876 | Passes |
+| 1211 | 510e710 | 24, 200, with restarts of all | 38,408 | Passes |
+| 1212 | 510e710 | 60 on a shared 250 kbit/s, 200 | 994,357 | **2,908 late (0.29%)**, with ages of about 4.5 s. **A clone behind a partition was marked 14 s after the heal**, not 10. |
 
-The lateness is the known issue "Small fleets on slow channels". The checker was adapted to four documented rules, and the same records were judged again:
+The late updates are the known issue "Small fleets on slow channels". The mark is listed under "A late mark", though the channel was only 64% full and its cause was not traced.
+The checker was adapted to four documented rules, and the same records were judged again:
 
 1. Alerts use `age_max_ms`, so they come up to 1.5 s earlier and have wider margins. A new clause requires that `age_max_ms` is never below the true age.
 2. A node reads `waiting_for_hop_key` for up to 3.2 s after it first has the time. Its updates still met their deadlines.
@@ -69,6 +86,7 @@ no lower sequence number, and recovery within 13 s of each round.
 | 1201, 1202, 1203 | 311c50b | 0, 20%, 0 | 33, 29, 36 | 0 |
 | 1204, with jumps back of the time | 311c50b | 20% | 37 | 0 |
 | 1205, 1206 | dd2c6d1 | 35%, 20% | 40, 45 | 0 |
+| 1207, 1208 | 510e710 | 35%, 0 | 49, 61 | 0 |
 
 ## Do the tests of the faults in plain use fail without their fixes?
 
