@@ -159,6 +159,7 @@ Every review and user test here is model-made.
 - [`rotating` on new seeds and on several machines](rotating-on-several-machines.md)
 - [Costs of the components outside dissemination](component-costs.md)
 - [What colluding insiders do to the deadline](crowds-of-rogues.md)
+- [The outside check of 0.4.0](outside-check-of-0.4.0.md)
 - [182 cases, load runs and random faults, run from outside](cases-from-outside.md)
 - [The full-size runs on several machines](full-size-on-several-machines.md)
 
