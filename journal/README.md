@@ -162,6 +162,7 @@ Every review and user test here is model-made.
 - [The outside check of 0.4.0](outside-check-of-0.4.0.md)
 - [182 cases, load runs and random faults, run from outside](cases-from-outside.md)
 - [The full-size runs on several machines](full-size-on-several-machines.md)
+- [Version 0.4.0 on one machine](final-runs-on-one-machine.md)
 
 ### Reviews
 
