@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from scipy.optimize import linprog
 
 # The fixes per signature.
-CADENCES = (1, 2, 3, 4)
+SIGNING_INTERVALS = (1, 2, 3, 4)
 DELIVERY_PROBABILITY = 0.6
 UPLINK_BYTES = 70
 RELAYED_RUN_BYTES = 6
@@ -47,17 +47,18 @@ class Floor:
     bitrate_bps: float
     slot_s: float
 
-    def compute_utilization(self, cadence: int, copy_count: float) -> float:
+    def compute_utilization(self, signing_interval: int, copy_count: float) -> float:
         framing_factor = (FRAME_BYTES + self.overhead_bytes) / (FRAME_BYTES - AGGREGATE_BYTES)
-        relayed_bytes = (RELAYED_RUN_BYTES + cadence * RELAYED_FIX_BYTES) * framing_factor
+        relayed_bytes = (RELAYED_RUN_BYTES + signing_interval * RELAYED_FIX_BYTES) * framing_factor
         run_bytes = UPLINK_BYTES + self.overhead_bytes + copy_count * relayed_bytes
-        run_rate_hz = self.unit_count / (cadence * self.slot_s)
+        run_rate_hz = self.unit_count / (signing_interval * self.slot_s)
         return run_rate_hz * run_bytes / DELIVERY_PROBABILITY * 8 / self.bitrate_bps
 
-    def compute_latency_ms(self, cadence: int) -> float | None:
+    def compute_latency_ms(self, signing_interval: int) -> float | None:
         """Returns `None` if the load does not fit."""
-        utilization = self.compute_utilization(cadence, self.greedy_count)
-        return 1000 * self.slot_s * (cadence - 1 + utilization) if utilization <= 1 else None
+        utilization = self.compute_utilization(signing_interval, self.greedy_count)
+        latency_ms = 1000 * self.slot_s * (signing_interval - 1 + utilization)
+        return latency_ms if utilization <= 1 else None
 
 
 def main() -> None:
@@ -75,12 +76,12 @@ def main() -> None:
         )
         print("| Fixes per signature | Uplinks | Fractional | Greedy | Latency, ms |")
         print("| --- " * 5 + "|")
-        for cadence in CADENCES:
+        for signing_interval in SIGNING_INTERVALS:
             copy_counts = (0, floor.fractional_count, floor.greedy_count)
-            cells = [f"{floor.compute_utilization(cadence, count):.0%}" for count in copy_counts]
-            latency_ms = floor.compute_latency_ms(cadence)
+            cells = [f"{floor.compute_utilization(signing_interval, n):.0%}" for n in copy_counts]
+            latency_ms = floor.compute_latency_ms(signing_interval)
             cells.append("does not fit" if latency_ms is None else f"{latency_ms:.0f}")
-            print(f"| {cadence} | {' | '.join(cells)} |")
+            print(f"| {signing_interval} | {' | '.join(cells)} |")
         print()
 
 

@@ -125,9 +125,9 @@ DEFENCES = [
         "routing around a forwarder",
         (
             Edit(
-                f"{DISSEMINATION}/plan.rs",
-                "compute_next_plan",
-                "if round > 0 { return self.compute_next_plan(0, previous); }",
+                f"{DISSEMINATION}/forwarder_set.rs",
+                "compute_next_set",
+                "if round > 0 { return self.compute_next_set(0, previous); }",
             ),
             Edit(
                 f"{DISSEMINATION}/tasks/origin.rs",

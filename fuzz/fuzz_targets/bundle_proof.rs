@@ -54,10 +54,10 @@ fn sign_log(identity: &Identity, is_honest: bool) -> Vec<Vec<u8>> {
             }),
             _ => None,
         };
-        let survey = None;
+        let link_report = None;
         let preamble = Preamble {
             checkpoint,
-            survey,
+            link_report,
             ..Preamble::default()
         }
         .into_boxed();

@@ -29,7 +29,7 @@ pub static HISTORY: LazyLock<SignedHistory> = LazyLock::new(|| {
         let preamble = Preamble {
             extension: Default::default(),
             checkpoint,
-            survey: None,
+            link_report: None,
             max_used_slot: None,
         };
         let (certificate, preamble) = (identity.certificate.clone(), preamble.into_boxed());

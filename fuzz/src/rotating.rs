@@ -73,7 +73,7 @@ pub struct BroadcastPlan {
     parity: Option<ParityPlan>,
     time_offset_ms: i16,
     duty_mask: u8,
-    cadence: u8,
+    signing_interval: u8,
     flags: [bool; 2],
     sensor_reports: u32,
     receipts: Vec<(u8, u16, u16)>,
@@ -214,7 +214,7 @@ impl RotatingRogue {
             let broadcast = Broadcast {
                 time_ms,
                 duty_mask: plan.duty_mask,
-                cadence: plan.cadence,
+                signing_interval: plan.signing_interval,
                 is_busy: plan.flags[0],
                 is_flooded: plan.flags[1],
                 sensor_reports: plan.sensor_reports,

@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use arbitrary::Arbitrary;
 use firemesh_log::{
-    Bundle, Certificate, Checkpoint, Extension, HashedUpdate, Link, MAX_RUN_LENGTH,
-    MAX_RUN_RECEIPT_COUNT, MAX_UNHEARD_COUNT, Preamble, Run, RunReceipt, Seal, Survey, Update,
-    aggsig,
+    Bundle, Certificate, Checkpoint, Extension, HashedUpdate, Link, LinkReport, MAX_RUN_LENGTH,
+    MAX_RUN_RECEIPT_COUNT, MAX_UNHEARD_COUNT, Preamble, Run, RunReceipt, Seal, Update, aggsig,
 };
 use firemesh_types::{DeviceHealth, Fix, ReceiptState, Report, Slot, UnitHealth, UnitId, UnixMs};
 
@@ -31,7 +30,7 @@ pub enum RunStart {
         /// The slot count and the digest.
         checkpoint: Option<(u8, [u8; 16])>,
         /// The range codes and the unheard units.
-        survey: Option<([u8; 2], BTreeSet<u8>)>,
+        link_report: Option<([u8; 2], BTreeSet<u8>)>,
         max_used_slot: Option<Slot>,
         /// A byte of the order's id, and whether it is acknowledged.
         receipts: Vec<(u8, bool)>,
@@ -100,7 +99,7 @@ impl RunStart {
     fn build_preamble(&self) -> Option<Box<Preamble>> {
         let Self::Preamble {
             checkpoint,
-            survey,
+            link_report,
             max_used_slot,
             receipts,
             health,
@@ -112,7 +111,7 @@ impl RunStart {
             0 => Checkpoint::SEGMENT_START,
             slot_count => Checkpoint { slot_count, digest },
         });
-        let survey = survey.as_ref().map(|(range_codes, units)| Survey {
+        let link_report = link_report.as_ref().map(|(range_codes, units)| LinkReport {
             range_codes: *range_codes,
             unheard: (units.iter().take(MAX_UNHEARD_COUNT))
                 .map(|&unit| UnitId(unit.into()))
@@ -139,7 +138,7 @@ impl RunStart {
                 health,
             },
             checkpoint,
-            survey,
+            link_report,
             max_used_slot: *max_used_slot,
         }
         .into_boxed()

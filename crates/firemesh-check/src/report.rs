@@ -166,7 +166,7 @@ pub struct TracedPairs {
 pub struct SlowPairs {
     pub traced_count: usize,
     pub min_latency_ms: u64,
-    /// The largest phase of a pair is never `Signature`, which the cadence fixes.
+    /// The largest phase of a pair is never `Signature`, which the signing interval fixes.
     pub fraction_by_largest_phase: BTreeMap<Phase, f64>,
     pub mean_ms_by_phase: BTreeMap<Phase, f64>,
 }

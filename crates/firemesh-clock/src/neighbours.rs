@@ -191,7 +191,7 @@ impl Neighbours {
         base_micros: i64,
         step_micros: i64,
     ) -> [usize; 2] {
-        let is_objection = |micros: i64| {
+        let is_disagreement = |micros: i64| {
             is_near(micros - base_micros)
                 && match step_micros > base_micros {
                     true => micros < base_micros.midpoint(step_micros),
@@ -200,8 +200,9 @@ impl Neighbours {
         };
         let mut votes = BTreeMap::new();
         let fixes = self.iter_fixes(now, RECENT);
-        votes
-            .extend((fixes.filter(|(_, micros)| is_objection(*micros))).map(|(unit, _)| (unit, 0)));
+        votes.extend(
+            (fixes.filter(|(_, micros)| is_disagreement(*micros))).map(|(unit, _)| (unit, 0)),
+        );
         for (unit, micros, source) in self.iter_frames(now, SAMPLE_LIFETIME) {
             let is_nearer = micros.abs_diff(step_micros) < micros.abs_diff(base_micros);
             match source {
@@ -209,7 +210,7 @@ impl Neighbours {
                 TimeSource::Gnss
                     if self
                         .find_receiver_micros(now, unit)
-                        .is_some_and(is_objection) =>
+                        .is_some_and(is_disagreement) =>
                 {
                     votes.insert(unit, 0);
                 }

@@ -22,9 +22,9 @@ use crate::state::convergence::Convergence;
 use crate::state::load::Load;
 use crate::state::outbox::{GenerationId, Outbox, Outgoing};
 use crate::state::peers::{Peer, Peers};
-use crate::state::planner::Planner;
 use crate::state::repair_clock::RepairClock;
 use crate::state::sectors::Sectors;
+use crate::state::selector::ForwarderSelector;
 use crate::state::store::{LiveItem, Store};
 use crate::wire::broadcast::MAX_ACKNOWLEDGER_COUNT;
 use crate::wire::item::compute_item_id;
@@ -59,7 +59,7 @@ pub struct Context {
     pub replica: Replica,
     pub link: Link,
     pub peers: Peers,
-    pub planner: Planner,
+    pub selector: ForwarderSelector,
     pub sectors: Sectors,
     pub load: Load,
     pub repair_clock: RepairClock,
@@ -74,7 +74,7 @@ pub struct Context {
     pub joined_ms: Ms,
     /// How much of the budget for data frames is left, from 0 to 1.
     pub push_fill_fraction: f64,
-    /// Until then the node sends digests although no plan has it.
+    /// Until then the node sends digests although no forwarder set has it.
     pub advertise_until_ms: Ms,
     /// When the node last listed an item, in a digest or in parity.
     pub advertised_ms: Ms,
@@ -107,7 +107,11 @@ impl Context {
             timing,
             link: Link::new(radio, boot.identity),
             peers: Peers::new(radio.has_send_reports, load.is_slow()),
-            planner: Planner::new(timing, boot.identity.certificate.key.unit, load.is_slow()),
+            selector: ForwarderSelector::new(
+                timing,
+                boot.identity.certificate.key.unit,
+                load.is_slow(),
+            ),
             sectors: Sectors::default(),
             load,
             repair_clock: RepairClock::default(),
@@ -136,28 +140,33 @@ impl Context {
         }
     }
 
-    /// Call it once in each round. Crews' plans are not thinned, because that does not make them fit.
+    /// Call it once in each round. Crews' forwarder sets are not thinned, because that does not make them fit.
     pub fn update_thinning(&mut self) {
-        let members = self.planner.iter_members(self.get_round() + 1);
-        let drones = members.filter(|unit| self.replica.directory.is_long_range(*unit));
-        let (live_count, member_count) = (self.count_live_units(), drones.count());
-        (self.load).update_thinning(self.now_ms, live_count, member_count, self.peers.frame_loss);
+        let forwarders = self.selector.iter_forwarders(self.get_round() + 1);
+        let drones = forwarders.filter(|unit| self.replica.directory.is_long_range(*unit));
+        let (live_count, forwarder_count) = (self.count_live_units(), drones.count());
+        (self.load).update_thinning(
+            self.now_ms,
+            live_count,
+            forwarder_count,
+            self.peers.frame_loss,
+        );
     }
 
     /// Returns whether the fleet's usual load nearly fills the channel, so that a queue is no sign of a surge.
     pub fn is_saturated(&self) -> bool {
         self.timing.is_thinning()
-            || self.load.is_past_capacity && self.planner.topology.has_repeater_plan()
+            || self.load.is_past_capacity && self.selector.topology.prefers_repeaters()
     }
 
     pub fn set_stride(&mut self, stride: u64) {
-        // A lower stride takes one period and the snapshot's lag to reach the plans.
+        // A lower stride takes one period and the snapshot's lag to reach the forwarder sets.
         if stride >= self.timing.recent_stride || self.now_ms - self.stride_ms > SILENCE_MS {
             (self.timing.recent_stride, self.stride_ms) = (stride, self.now_ms);
         }
         self.timing.stride = stride;
         self.replica.set_timing(self.timing);
-        self.planner.timing = self.timing;
+        self.selector.timing = self.timing;
     }
 
     /// Returns the units that use the channel. Under overload, their heads are older than a silent unit's.
@@ -216,27 +225,27 @@ impl Context {
     }
 
     /// Returns whether the node pushes the bundles of this round, or may still push the last one's.
-    pub fn is_member(&self) -> bool {
-        self.planner.is_on_duty(self.time.slot)
-            || self.planner.is_on_duty(self.time.slot.saturating_sub(1))
+    pub fn is_forwarder(&self) -> bool {
+        self.selector.is_on_duty(self.time.slot)
+            || self.selector.is_on_duty(self.time.slot.saturating_sub(1))
     }
 
     /// Returns whether the node sends digests and answers requests.
     pub fn is_advertising(&self) -> bool {
         self.now_ms < self.advertise_until_ms
             || self
-                .planner
-                .is_planned(self.get_own_unit(), self.get_round())
+                .selector
+                .is_selected(self.get_own_unit(), self.get_round())
     }
 
-    /// Returns the members of the slot's round, in the order in which its origins choose a collector.
+    /// Returns the forwarders of the slot's round, in the order in which its origins choose a collector.
     pub fn rank_collectors(&self, slot: u64) -> Vec<UnitId> {
         let sector_count = self.load.get_sector_count();
-        let members = self.planner.iter_members(self.timing.to_round(slot));
+        let forwarders = self.selector.iter_forwarders(self.timing.to_round(slot));
         (self.sectors).rank_collectors(
-            &self.planner.topology,
+            &self.selector.topology,
             [slot % sector_count, sector_count],
-            members,
+            forwarders,
         )
     }
 
@@ -270,14 +279,14 @@ impl Context {
 
     /// The node's own frames show a standing queue exactly, if the radio reports their departures.
     pub fn measure_own_wait(&mut self) {
-        // On a fast channel, an uplink waits for the others of its slot even when the channel is calm.
-        let (frame_count, calm_wait_ms, factor) = match self.load.is_slow() {
+        // On a fast channel, an uplink waits for the others of its slot even when the channel is uncongested.
+        let (frame_count, uncongested_wait_ms, factor) = match self.load.is_slow() {
             true => (1, self.load.get_frame_ms(), SLOW_OWN_WAIT_FACTOR),
             false => (usize::MAX, UPLINK_BURST_WAIT_MS, OWN_WAIT_FACTOR),
         };
         let wait_ms = self.link.radio.get_least_wait_ms(self.now_ms, frame_count);
         self.peers.own_wait_ms =
-            (factor * (wait_ms.min(ROUND_MS / 4) - calm_wait_ms).max(0) as f64) as Ms;
+            (factor * (wait_ms.min(ROUND_MS / 4) - uncongested_wait_ms).max(0) as f64) as Ms;
     }
 
     /// Call it when the peers' delays have changed.
@@ -298,16 +307,16 @@ impl Context {
             (self.link.radio.backlog).set_contention(now_ms, contention * factor);
         }
         let frame_count = match self.link.radio.profile.has_send_reports {
-            true => CALM_FRAME_COUNT,
+            true => UNCONGESTED_FRAME_COUNT,
             // Each burst of uplinks delays all the frames that an IP radio has queued.
-            false => CALM_FRAME_COUNT * (2.0 - self.load.get_queue_persistence()),
+            false => UNCONGESTED_FRAME_COUNT * (2.0 - self.load.get_queue_persistence()),
         };
-        let calm_delay_ms =
+        let uncongested_delay_ms =
             (frame_count * self.load.get_airtime_ms(self.load.get_coded_payload())) as Ms;
         (self.repair_clock).set_queue_delay(
             now_ms,
             self.peers.find_long_delay_ms(now_ms),
-            calm_delay_ms,
+            uncongested_delay_ms,
         );
     }
 
@@ -316,7 +325,7 @@ impl Context {
         (max_ms as f64 * self.rng.random_range(1.0..64f64).log2() / 6.0) as Ms
     }
 
-    /// Returns true if the channel has room for an optional frame: always on a calm one, and never
+    /// Returns true if the channel has room for an optional frame: always on an uncongested one, and never
     /// on one that is congested or silent.
     pub fn draw_slack(&mut self) -> bool {
         self.now_ms - self.peers.heard_ms < ROUND_MS
@@ -365,11 +374,11 @@ impl Context {
         (doubt * (RECEIPT_WAIT_MS + RECEIPT_FRAME_COUNT * self.load.get_frame_ms() as f64)) as Ms
     }
 
-    /// Returns whether the peer is planned, and the items that it lists exist.
+    /// Returns whether the peer is selected, and the items that it lists exist.
     pub fn is_reliable(&self, peer: &Peer) -> bool {
         peer.unfulfilled_count < MAX_UNFULFILLED_COUNT
             && !peer.is_suspect()
-            && self.planner.is_planned(peer.unit, self.get_round())
+            && self.selector.is_selected(peer.unit, self.get_round())
     }
 
     /// Returns the heads of the units that share the node's channel.
@@ -381,8 +390,9 @@ impl Context {
     /// Returns whether nearly all live units' runs arrive, so that few origins have a reason to retry.
     pub fn is_picture_fresh(&self) -> bool {
         let far_delay_ms = self.timing.get_far_delay_ms();
-        let max_age_ms =
-            self.load.cadence as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS + far_delay_ms;
+        let max_age_ms = self.load.signing_interval as Ms * self.timing.slot_ms
+            + BUNDLE_TIMEOUT_MS
+            + far_delay_ms;
         let ages_ms = self
             .iter_local_heads()
             .map(|head| self.get_slot_age_ms(head.slot));
@@ -397,11 +407,11 @@ impl Context {
     /// Returns whether a run that is overdue is more likely lost than queued, or a copy costs nothing.
     pub fn is_loss_likely(&self) -> bool {
         // One dead collector's runs suffice to make the picture stale.
-        let is_channel_calm = self.load.congestion < MAX_LOSS_CONGESTION;
+        let is_channel_uncongested = self.load.congestion < MAX_LOSS_CONGESTION;
         self.now_ms - self.joined_ms >= JOIN_MS
             && (!self.convergence.is_active(self.now_ms)
-                && (is_channel_calm || self.is_picture_fresh())
-                || self.load.spare_member_count > 0 && !self.is_congested())
+                && (is_channel_uncongested || self.is_picture_fresh())
+                || self.load.spare_forwarder_count > 0 && !self.is_congested())
     }
 
     pub fn has_reliable_peer(&self) -> bool {
@@ -410,7 +420,7 @@ impl Context {
     }
 
     /// Returns the last round's claims of reliable senders, or all if there are none. Any unit can
-    /// send digests, so liars could outnumber the members.
+    /// send digests, so liars could outnumber the forwarders.
     pub fn select_voters<'a, Claim>(
         &'a self,
         claims: &'a BTreeMap<UnitId, (Claim, Ms)>,
@@ -424,7 +434,7 @@ impl Context {
 
     /// Returns true for about `2^attempt` of the node's neighbours.
     pub fn draw_contention(&mut self, attempt: u32) -> bool {
-        let neighbour_count = self.planner.neighbour_count.max(1);
+        let neighbour_count = self.selector.neighbour_count.max(1);
         self.rng.random_range(0..neighbour_count) < 1 << attempt.min(16)
     }
 
@@ -436,8 +446,8 @@ impl Context {
             share.burst_count * self.load.get_cost(share.frame_bytes),
         );
         let mut cost = self.load.get_cost(length);
-        if self.is_member() {
-            cost *= (self.load.get_unit_rate(1.0) / self.load.get_member_rate(0.5)).min(1.0);
+        if self.is_forwarder() {
+            cost *= (self.load.get_unit_rate(1.0) / self.load.get_forwarder_rate(0.5)).min(1.0);
         }
         let congestion = match self.load.is_slow() {
             true => self.load.get_peak_congestion(),
@@ -474,7 +484,7 @@ impl Context {
         tracing::debug!(
             ?frame_type,
             length = frame.len(),
-            is_member = self.is_member(),
+            is_forwarder = self.is_forwarder(),
             "frame queued"
         );
         self.link.transmit(self.now_ms, frame, frame_type, ticket);
@@ -626,7 +636,7 @@ impl Context {
 
     /// Returns whether `unit` is beyond the nominal range, and its last frames may be replays.
     pub fn is_out_of_reach(&self, unit: UnitId) -> bool {
-        let (topology, own_index) = (&self.planner.topology, self.get_own_unit().to_index());
+        let (topology, own_index) = (&self.selector.topology, self.get_own_unit().to_index());
         let range_m = topology.get_range_m(own_index, unit.to_index());
         range_m > 0.0
             && topology.get_distance_m(own_index, unit.to_index()) > Some(1.2 * range_m)

@@ -1,12 +1,12 @@
 //! The live path on one link: self-contained bundles, pushed by forwarders that every node computes
 //! from the signed picture. `docs/protocol.md` states its invariants.
 //!
-//! `wire` is the frames, `plan` the choice of forwarders, `state` what the node knows, and `tasks`
+//! `wire` is the frames, `forwarder_set` the choice of forwarders, `state` what the node knows, and `tasks`
 //! what it does. Each uses only those before it.
 
 pub mod context;
+pub mod forwarder_set;
 pub mod parameters;
-pub mod plan;
 pub mod records;
 pub mod rounds;
 mod set_cover;

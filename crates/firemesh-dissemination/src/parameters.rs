@@ -8,12 +8,12 @@ pub(crate) use firemesh_types::{Ms, NEVER};
 
 pub const DEADLINE_MS: Ms = 3000;
 
-// Plan.
+// Forwarder set.
 
 pub const ROUND_MS: Ms = 1000;
-/// A unit is preferred as a member in one round of this many.
+/// A unit is preferred as a forwarder in one round of this many.
 pub const CLASS_COUNT: u64 = 3;
-/// The plan uses the picture of this long ago, which every node has by now.
+/// The forwarder set uses the picture of this long ago, which every node has by now.
 pub(crate) const SNAPSHOT_LAG_MS: Ms = 1500;
 /// A unit this far behind most others is no candidate.
 pub(crate) const CANDIDATE_AGE_MS: Ms = 2500;
@@ -26,12 +26,12 @@ pub const DISTURBED_CONGESTION: f64 = 1.8;
 /// The candidates of before a disturbance remain until this long after it, unless silent for the limit.
 pub(crate) const DISTURBANCE_HOLD_MS: Ms = 4000;
 pub(crate) const MAX_DISTURBANCE_MS: Ms = 30_000;
-/// How long the plan covers a silent unit's last position.
+/// How long the forwarder set covers a silent unit's last position.
 pub const COVERAGE_RETENTION_MS: Ms = 15 * 60_000;
-/// The percentile of the reported ranges that the plan uses.
+/// The percentile of the reported ranges that the forwarder set uses.
 pub const RANGE_PERCENTILE: usize = 70;
-/// Members that serve one unit alone may be this many, or as many as the others.
-pub(crate) const MIN_SOLE_MEMBER_LIMIT: usize = 6;
+/// Forwarders that serve one unit alone may be this many, or as many as the others.
+pub(crate) const MIN_SOLE_FORWARDER_LIMIT: usize = 6;
 /// A drone is no candidate if this many crews, and this share of those in range, do not hear or trust it.
 pub(crate) const MIN_EXCLUSION_REPORT_COUNT: usize = 20;
 pub(crate) const EXCLUSION_FRACTION: f64 = 0.36;
@@ -40,35 +40,35 @@ pub(crate) const MAX_BRIDGE_RATIO: f32 = 3.0;
 /// Above this congestion, crews yield their duty to drones, because one drone replaces many crews.
 pub(crate) const OVERLOAD_CONGESTION: f64 = 2.5;
 /// Of the drones in range of each other that have no picture yet, this many forward.
-pub(crate) const INTERIM_MEMBER_COUNT: usize = 6;
-/// A node listens for this long after it joins, to know its neighbours before it becomes such a member.
+pub(crate) const INTERIM_FORWARDER_COUNT: usize = 6;
+/// A node listens for this long after it joins, to know its neighbours before it becomes such a forwarder.
 pub(crate) const LISTEN_MS: Ms = 600;
-/// This long after it joins, a node takes its picture as complete, and may replace members and
+/// This long after it joins, a node takes its picture as complete, and may replace forwarders and
 /// publish notices.
 pub const JOIN_MS: Ms = 4800;
-/// It acts on its own plans once it knows most of its neighbours, or after this long.
+/// It acts on its own forwarder sets once it knows most of its neighbours, or after this long.
 pub(crate) const MAX_INTERIM_MS: Ms = 6800;
-/// At this uptime a node has the surveys of the units that started with it.
+/// At this uptime a node has the link reports of the units that started with it.
 pub const STARTUP_MS: Ms = 10_000;
-/// A neighbour that is silent for one signing period and this long is replaced as a member, up to this loss.
+/// A neighbour that is silent for one signing period and this long is replaced as a forwarder, up to this loss.
 pub(crate) const ABSENCE_MARGIN_MS: Ms = 100;
 pub(crate) const MAX_REPLACEMENT_LOSS: f64 = 0.55;
 /// A repeater on duty has failed if it is silent for this long and this many channel delays.
-pub(crate) const MEMBER_SILENCE_MS: Ms = 600;
-pub(crate) const MEMBER_SILENCE_DELAY_COUNT: Ms = 5;
+pub(crate) const FORWARDER_SILENCE_MS: Ms = 600;
+pub(crate) const FORWARDER_SILENCE_DELAY_COUNT: Ms = 5;
 /// Congestion slows its frames too. Each step above 1 adds this much, up to the limit.
 pub(crate) const CONGESTED_SILENCE_MS: f64 = 200.0;
 pub(crate) const MAX_CONGESTED_SILENCE_MS: f64 = 1200.0;
 /// It may not have sent the bundles that arrived this long before its last frame.
 pub(crate) const UNSENT_BUNDLE_MS: Ms = 300;
-/// A gap of this length between any two overheard frames is a blackout, which silences all members.
+/// A gap of this length between any two overheard frames is a blackout, which silences all forwarders.
 pub(crate) const MIN_SHARED_SILENCE_MS: Ms = 400;
-/// Of the drones in range of each other that have no position, this many replace crews as members.
-pub(crate) const UNLOCATED_MEMBER_COUNT: usize = 2;
-/// A node forwards for this many rounds after a sign that the plan lacks it.
+/// Of the drones in range of each other that have no position, this many replace crews as forwarders.
+pub(crate) const UNLOCATED_FORWARDER_COUNT: usize = 2;
+/// A node forwards for this many rounds after a sign that the forwarder set lacks it.
 pub const FORCED_ROUND_COUNT: u64 = 10;
 
-// Survey.
+// Link report.
 
 /// A range is the longest working link of the last one to two such windows.
 pub(crate) const RANGE_WINDOW_MS: Ms = 30_000;
@@ -81,12 +81,12 @@ pub(crate) const LINK_SAMPLE_COUNT: u32 = 6;
 pub(crate) const CONFIRMATION_MS: Ms = 5000;
 /// A frame that is this much later than usual may be a replay, and does not count towards a range.
 pub(crate) const MAX_LINK_DELAY_MS: Ms = 50;
-/// The least time between two surveys that do not wait for a checkpoint.
-pub(crate) const SURVEY_INTERVAL_MS: Ms = 1500;
+/// The least time between two link reports that do not wait for a checkpoint.
+pub(crate) const LINK_REPORT_INTERVAL_MS: Ms = 1500;
 
 // Airtime, as shares of the channel.
 
-/// The cadence is the least whose predicted uplinks and pushes fit in this.
+/// The signing interval is the least whose predicted uplinks and pushes fit in this.
 pub(crate) const LOAD_SHARE: f64 = 0.82;
 /// The same for one fix per signature, which gains half a slot for twice the airtime.
 pub(crate) const UNBATCHED_LOAD_SHARE: f64 = 0.45;
@@ -97,7 +97,7 @@ pub(crate) const SLOW_LOAD_SHARE: f64 = 0.76;
 pub(crate) const SLOW_STRAINED_LOAD_SHARE: f64 = 0.9;
 /// Below this, a data frame takes over a third of a usual dwell, and digests are far apart.
 pub(crate) const SLOW_BITRATE_BPS: u32 = 1_300_000;
-/// The cadence falls only when the prediction is this far below `LOAD_SHARE`.
+/// The signing interval falls only when the prediction is this far below `LOAD_SHARE`.
 pub(crate) const LOAD_HYSTERESIS: f64 = 0.06;
 /// The copies of a pushed byte that the prediction adds on a radio without send reports.
 pub(crate) const RECEIPT_REPEAT_FACTOR: f64 = 1.15;
@@ -110,14 +110,14 @@ pub(crate) const MIN_PARITY_LOSS: f64 = 0.08;
 /// What the load share leaves for tags and for rogues' requests near a flood, and for repairs
 /// under independent loss.
 pub(crate) const FLOOD_SHARE: f64 = 0.25;
-/// The limit of all members' data frames.
+/// The limit of all forwarders' data frames.
 pub(crate) const PUSH_SHARE: f64 = 0.9;
-/// A share is divided among at most this many members, so that an inflated plan cannot throttle them.
-pub(crate) const MAX_BUDGET_PLAN_SIZE: f64 = 14.0;
+/// A share is divided among at most this many forwarders, so that an inflated forwarder set cannot throttle them.
+pub(crate) const MAX_BUDGET_FORWARDER_COUNT: f64 = 14.0;
 /// The part of it that records may use when nothing else waits, and the part that goes first.
 pub const RECORD_SHARE: f64 = 0.3;
 pub(crate) const RESERVED_RECORD_SHARE: f64 = 0.1;
-/// On an IP radio, the members' frames are spaced as if the channel had this many times its rate.
+/// On an IP radio, the forwarders' frames are spaced as if the channel had this many times its rate.
 pub(crate) const PACING_SHARE: f64 = 1.0;
 pub(crate) const DIGEST_SHARE: f64 = 0.05;
 /// The interval between digests grows by this many channel delays, so that they yield to a backlog.
@@ -164,13 +164,13 @@ pub(crate) const BLIND_SHARE: f64 = 0.6;
 /// While other frames arrive, those repeats are this many times as far apart.
 pub(crate) const BUSY_BLIND_FACTOR: Ms = 3;
 /// Congestion adds one fix per signature, and it stays for this long after the congestion.
-pub(crate) const CADENCE_HOLD_MS: Ms = 1000;
+pub(crate) const SIGNING_INTERVAL_HOLD_MS: Ms = 1000;
 /// It stays this long if the congestion has returned within this time.
 pub(crate) const RECURRING_HOLD_MS: Ms = 20_000;
 /// The channel is congested when a broadcast waits for this many bytes of other frames.
 pub(crate) const CONGESTED_BACKLOG_BYTES: f64 = 3000.0;
 /// The pressure is 0 up to this congestion, and rises to 1 over this span.
-pub(crate) const CALM_CONGESTION: f64 = 0.7;
+pub(crate) const ZERO_PRESSURE_CONGESTION: f64 = 0.7;
 pub(crate) const PRESSURE_SPAN: f64 = 1.0;
 /// The persistence of queues is 0 up to this congestion, and rises to 1 over this span.
 pub(crate) const BURST_CONGESTION: f64 = 4.0;
@@ -180,8 +180,8 @@ pub(crate) const MIN_BLACKOUT_MS: Ms = 550;
 pub(crate) const MIN_BLACKOUT_NEIGHBOUR_COUNT: usize = 16;
 /// What the congestion counts as during a blackout, and until it can be measured again.
 pub(crate) const UNKNOWN_CONGESTION: f64 = 8.0;
-/// Above this congestion a cadence of one round rises by one.
-pub const CADENCE_CONGESTION: f64 = 2.0;
+/// Above this congestion a signing interval of one round rises by one.
+pub const SIGNING_INTERVAL_CONGESTION: f64 = 2.0;
 /// Most runs arrive by this age and this many latencies.
 pub(crate) const ON_TIME_AGE_MS: Ms = 500;
 pub(crate) const ON_TIME_LATENCY_COUNT: Ms = 6;
@@ -197,22 +197,22 @@ pub(crate) const IP_DEMAND_FACTOR: f64 = 1.18;
 pub(crate) const MIN_FAR_SHARE: f64 = 0.18;
 /// A lower stride must fit in this part of both.
 pub(crate) const THINNING_HYSTERESIS: f64 = 0.9;
-/// It must do so for this many rounds, because each change disturbs the plans.
+/// It must do so for this many rounds, because each change disturbs the forwarder sets.
 pub(crate) const RECOVERY_ROUND_COUNT: usize = 5;
 pub(crate) const MAX_STRIDE: u64 = 4;
-/// The prediction uses the smallest plan of this many rounds, and needs congestion in one of them.
+/// The prediction uses the smallest forwarder set of this many rounds, and needs congestion in one of them.
 pub(crate) const THINNING_ROUND_COUNT: usize = 4;
 /// The forwarders that send a bundle of a local slot.
 pub(crate) const LOCAL_COPY_COUNT: usize = 3;
 /// Uplinks keep a thinning channel's queue standing, and forwarders that yield to it leave airtime unused.
 pub(crate) const THINNING_CONTENTION_FACTOR: f64 = 0.4;
-/// Units this near get every run: 1.5 km, and what two units move after the plan's snapshot.
+/// Units this near get every run: 1.5 km, and what two units move after the forwarder set's snapshot.
 pub const LOCAL_RANGE_M: f32 = 1650.0;
 
 // Congestion.
 
 /// The repair clock slows once frames wait for this many frame times, down to this rate.
-pub(crate) const CALM_FRAME_COUNT: f64 = 5.0;
+pub(crate) const UNCONGESTED_FRAME_COUNT: f64 = 5.0;
 pub(crate) const MIN_REPAIR_RATE: f64 = 0.2;
 /// In a burst, a frame's wait grows with this power of its airtime, relative to a frame of this length.
 pub(crate) const BURST_EXPONENT: f64 = 0.3;
@@ -221,7 +221,7 @@ pub(crate) const SHORT_FRAME_BYTES: usize = 60;
 pub(crate) const CREW_CONTENTION_FACTOR: f64 = 4.0;
 /// Its digests are this much further apart for each time by which the repair clock is slow.
 pub(crate) const CREW_DIGEST_STRETCH_MS: f64 = 200.0;
-/// The longest usual wait of an uplink on a calm, fast channel.
+/// The longest usual wait of an uplink on an uncongested, fast channel.
 pub(crate) const UPLINK_BURST_WAIT_MS: Ms = 25;
 /// Most of a node's frames are shorter than a data frame, which waits this many times as long: on a fast channel, and on a slow one.
 pub(crate) const OWN_WAIT_FACTOR: f64 = 2.5;
@@ -230,7 +230,7 @@ pub(crate) const SLOW_OWN_WAIT_FACTOR: f64 = 1.08;
 // Uplink and collection.
 
 pub const MAX_TAG_COUNT: usize = 3;
-/// A member unheard for this long is not chosen as a collector.
+/// A forwarder unheard for this long is not chosen as a collector.
 pub const COLLECTOR_TIMEOUT_MS: Ms = 1500;
 /// After one collector has failed, a peer unheard for this long is skipped, because it may have failed too.
 pub(crate) const STALE_PEER_MS: Ms = 600;
@@ -284,7 +284,7 @@ pub(crate) const MAX_LOSS_CONGESTION: f64 = 1.5;
 pub(crate) const MAX_SLACK_CONGESTION: f64 = 2.2;
 /// The percentile of the neighbours' delays that counts there. Queues build only at the senders of data.
 pub(crate) const IP_DELAY_PERCENTILE: usize = 65;
-/// A unit outside the plan collects only if it is among this many first by rendezvous hash.
+/// A unit outside the forwarder set collects only if it is among this many first by rendezvous hash.
 pub(crate) const RECRUIT_RANK_LIMIT: usize = 4;
 pub(crate) const RECRUIT_BACKOFF_MS: Ms = 200;
 /// The longest backoff of a recruit that the origin should not have chosen. It sends no polls.
@@ -323,7 +323,7 @@ pub(crate) const BACKUP_DELAY_COUNT: Ms = 3;
 pub(crate) const NEAR_M: f32 = 2000.0;
 /// The part of the budget that other bundles leave to those.
 pub(crate) const FAR_RESERVE: f64 = 0.2;
-/// Above this congestion, a member drops bundles of fewer members than this, beyond this distance
+/// Above this congestion, a forwarder drops bundles of fewer members than this, beyond this distance
 /// and this age. They cost the most airtime for each run.
 pub const SHED_CONGESTION: f64 = 3.0;
 pub(crate) const SHED_MEMBER_COUNT: usize = 8;
@@ -368,22 +368,22 @@ pub(crate) const INDEPENDENT_INTERVAL_MS: Ms = 10;
 
 // Pull.
 
-/// How long a listed bundle may be on its way before a member asks for it, and before any other node does.
-pub(crate) const MEMBER_HOLD_MS: Ms = 120;
+/// How long a listed bundle may be on its way before a forwarder asks for it, and before any other node does.
+pub(crate) const FORWARDER_HOLD_MS: Ms = 120;
 pub(crate) const LISTENER_HOLD_MS: Ms = 150;
-/// A listener waits this long instead if it has heard a member within the timeout, which will push
+/// A listener waits this long instead if it has heard a forwarder within the timeout, which will push
 /// the bundle.
 pub(crate) const COVERED_HOLD_MS: Ms = 250;
-pub(crate) const MEMBER_TIMEOUT_MS: Ms = 500;
+pub(crate) const FORWARDER_TIMEOUT_MS: Ms = 500;
 /// A listener waits this long for a bundle that a neighbour has pushed, and on a scarce channel for this many latencies.
 pub(crate) const PUSHED_HOLD_MS: Ms = 40;
 pub(crate) const HOLD_LATENCY_COUNT: Ms = 3;
-/// For this long only members that pushed a bundle are asked, because any other holder becomes a forwarder.
+/// For this long only forwarders that pushed a bundle are asked, because any other holder would have to forward it.
 pub(crate) const PUSHER_HOLD_MS: Ms = 900;
 /// Holds and claim timeouts grow by this multiple of the bundles' lateness on a congested channel.
 pub(crate) const BACKLOG_FACTOR: f64 = 1.0;
 /// Without pressure, holds elapse faster by this fraction, because an early request costs little.
-pub(crate) const CALM_HOLD_SPEEDUP: f64 = 0.7;
+pub(crate) const UNCONGESTED_HOLD_SPEEDUP: f64 = 0.7;
 /// A node ignores listed items for this long after it joins, because newer runs supersede them.
 pub(crate) const JOIN_QUIET_MS: Ms = 1700;
 /// So it does with what returning units list in the first moments of a heal, and it forwards none of
@@ -397,7 +397,7 @@ pub const IDLE_FRAME_COUNT: f64 = 6.0;
 pub(crate) const MAX_HOLD_MS: Ms = 400;
 /// What full pressure adds to that.
 pub(crate) const PRESSURE_HOLD_MS: f64 = 400.0;
-/// A listener's longest backoff before a request on a calm channel.
+/// A listener's longest backoff before a request on an uncongested channel.
 pub(crate) const BACKOFF_MS: Ms = 120;
 /// A listener's backoff grows by this many frame times, and at full pressure by this many channel
 /// delays, so that one answer suppresses the other requests.
@@ -428,7 +428,7 @@ pub(crate) const LIAR_UNFULFILLED_COUNT: u8 = 32;
 /// the peer is a suspect.
 pub(crate) const WITHHOLDING_SCORE: i8 = 8;
 pub(crate) const MAX_WITHHOLDING_SCORE: i8 = 40;
-/// Besides the members, about this many neighbours ask for an item that no reliable sender lists.
+/// Besides the forwarders, about this many neighbours ask for an item that no reliable sender lists.
 pub(crate) const PROBER_COUNT: u64 = 4;
 /// A requester's budget at one holder, in seconds of the whole stream: the burst, and the rate.
 pub const ANSWER_BURST_S: f64 = 0.8;
@@ -473,9 +473,9 @@ pub(crate) const CONVERGENCE_SHARE: f64 = 0.25;
 
 /// A frame older than this is a replay or useless.
 pub const FRAME_AGE_MS: Ms = 1500;
-/// Signature checks a second for a sender in the plan. Each budget of checks holds this many.
+/// Signature checks a second for a sender in the forwarder set. Each budget of checks holds this many.
 pub const CHECK_RATE_HZ: f64 = 120.0;
-pub const UNPLANNED_CHECK_RATE_HZ: f64 = 40.0;
+pub const UNSELECTED_CHECK_RATE_HZ: f64 = 40.0;
 /// How long it tags them for a unit that claims to be flooded. That outlasts one lost run.
 pub(crate) const FLOOD_CLAIM_MS: Ms = 4500;
 pub(crate) const TAG_INTERVAL_MS: Ms = 280;

@@ -49,7 +49,10 @@ impl Context {
         outbox.has_preemptive_item |= item.is_preemptive();
         outbox.push_item(item);
         let cost = PUSH_CREDIT_FACTOR * length as f64;
-        (outbox.credit_budget).set_rate(self.load.get_member_rate(RECORD_SHARE), PUSH_CREDIT_BYTES);
+        (outbox.credit_budget).set_rate(
+            self.load.get_forwarder_rate(RECORD_SHARE),
+            PUSH_CREDIT_BYTES,
+        );
         if is_before_bundles && outbox.credit_budget.try_spend(self.time.now, cost) {
             outbox.push_credit += cost;
         }

@@ -38,7 +38,7 @@ pub fn create_context(head_slot: Slot) -> (Context, Vec<Arc<Identity>>) {
     };
     let mut context = Context::new(&boot, radio, true, [0; 32]);
     context.load.update(600, 600, 7.0, [1.0, 0.1], 0.4, false);
-    context.load.cadence = 3;
+    context.load.signing_interval = 3;
     set_slot_age(&mut context, 0);
     for identity in &identities {
         set_head(&mut context, identity, head_slot);

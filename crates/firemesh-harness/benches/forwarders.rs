@@ -5,8 +5,8 @@
 use std::path::Path;
 use std::time::Instant;
 
-use firemesh_dissemination::plan::{Graph, Topology};
-use firemesh_dissemination::state::planner::{decode_range, encode_range};
+use firemesh_dissemination::forwarder_set::{Graph, Topology};
+use firemesh_dissemination::state::selector::{decode_range, encode_range};
 use firemesh_harness::layout::build_topology;
 use firemesh_harness::scenario::{Overrides, Scenario};
 use fixedbitset::FixedBitSet;
@@ -31,7 +31,7 @@ const MISSED_FRACTION: f64 = 0.05;
 /// The best known size is the least of this many searches, each with another order of the units.
 const RESTART_COUNT: u64 = 40;
 const COLUMNS: [&str; 7] = [
-    "members",
+    "forwarders",
     "best known",
     "diameter",
     "repeated",
@@ -81,23 +81,27 @@ fn measure_rounds(scenario: &Scenario) -> Vec<[f64; 7]> {
         let topology = estimate_topology(scenario, round as f64);
         let earlier = extrapolate_positions(scenario, round as f64, 2.0);
         let start = Instant::now();
-        let plan = topology.compute_next_plan(round, &previous);
+        let forwarder_set = topology.compute_next_set(round, &previous);
         let time_us = start.elapsed().as_secs_f64() * 1e6;
         let other =
-            miss_runs(topology.clone(), &earlier, &mut rng).compute_next_plan(round, &previous);
+            miss_runs(topology.clone(), &earlier, &mut rng).compute_next_set(round, &previous);
         let restarts =
-            (0..RESTART_COUNT).map(|index| topology.compute_smallest_plan(index).count_ones(..));
-        let member_count = plan.members.count_ones(..);
+            (0..RESTART_COUNT).map(|index| topology.compute_smallest_set(index).count_ones(..));
+        let forwarder_count = forwarder_set.forwarders.count_ones(..);
         let row = [
-            member_count as f64,
-            restarts.fold(member_count, usize::min) as f64,
-            Graph::new(&topology).compute_diameter(&plan.members) as f64,
-            plan.members.intersection_count(&previous) as f64,
-            plan.standbys.count_ones(..) as f64,
-            100.0 * plan.members.intersection_count(&other.members) as f64 / member_count as f64,
+            forwarder_count as f64,
+            restarts.fold(forwarder_count, usize::min) as f64,
+            Graph::new(&topology).compute_diameter(&forwarder_set.forwarders) as f64,
+            forwarder_set.forwarders.intersection_count(&previous) as f64,
+            forwarder_set.standbys.count_ones(..) as f64,
+            100.0
+                * forwarder_set
+                    .forwarders
+                    .intersection_count(&other.forwarders) as f64
+                / forwarder_count as f64,
             time_us,
         ];
-        previous = plan.members;
+        previous = forwarder_set.forwarders;
         row
     };
     ROUNDS.map(measure_round).collect()

@@ -1,6 +1,6 @@
 //! Where a scenario's units are and which links its terrain blocks, without running it.
 
-use firemesh_dissemination::plan::Topology;
+use firemesh_dissemination::forwarder_set::Topology;
 use firemesh_types::UnitId;
 use rand::Rng;
 

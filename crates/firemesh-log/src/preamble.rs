@@ -1,4 +1,4 @@
-//! What a self-contained run signs besides its fixes: a checkpoint of the log, a link survey and an extension.
+//! What a self-contained run signs besides its fixes: a checkpoint of the log, a link report and an extension.
 
 use firemesh_types::{Slot, UnitId, UpdateHash};
 
@@ -12,13 +12,13 @@ pub const MAX_SPAN_RUN_COUNT: usize = 16;
 const USED_SLOT_MARKER: u64 = 127;
 /// Likewise for the extension, which follows `max_used_slot`.
 const EXTENSION_MARKER: u64 = 126;
-/// The most units that one survey lists.
+/// The most units that one link report lists.
 pub const MAX_UNHEARD_COUNT: usize = 40;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Preamble {
     pub checkpoint: Option<Checkpoint>,
-    pub survey: Option<Survey>,
+    pub link_report: Option<LinkReport>,
     /// `Some` while the signer's time is before slots that it has used: the last of them. It is higher
     /// after each jump back, so it orders the signer's runs where their slots do not.
     pub max_used_slot: Option<Slot>,
@@ -36,7 +36,7 @@ pub struct Checkpoint {
 
 /// What a unit has measured of its radio links.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Survey {
+pub struct LinkReport {
     /// The distance of the farthest crew and drone that it hears, on a logarithmic scale. Zero
     /// means none.
     pub range_codes: [u8; 2],
@@ -97,9 +97,9 @@ impl Preamble {
                 writer.write_bytes(&checkpoint.digest);
             }
         });
-        writer.write_optional(self.survey.as_ref(), |writer, survey| {
-            writer.write_bytes(&survey.range_codes);
-            writer.write_units(&survey.unheard);
+        writer.write_optional(self.link_report.as_ref(), |writer, link_report| {
+            writer.write_bytes(&link_report.range_codes);
+            writer.write_units(&link_report.unheard);
         });
     }
 
@@ -127,8 +127,8 @@ impl Preamble {
                     digest: reader.read_array()?,
                 }),
             },
-            survey: reader.read_optional(|reader| {
-                Some(Survey {
+            link_report: reader.read_optional(|reader| {
+                Some(LinkReport {
                     range_codes: reader.read_array()?,
                     unheard: (reader.read_units())
                         .filter(|units| units.len() <= MAX_UNHEARD_COUNT)?,

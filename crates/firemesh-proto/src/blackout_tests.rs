@@ -40,7 +40,7 @@ fn list_congested_slots(
             if slot < 4 { silence_ms } else { 0 },
             neighbour_count,
         );
-        load.update_cadence(slot, now_ms, 0.0, Vec::new(), false);
+        load.update_signing_interval(slot, now_ms, 0.0, Vec::new(), false);
         load.congestion > 1.0
     };
     (0..12).map(is_congested).collect()
@@ -122,7 +122,7 @@ fn count_key_requests(has_unreadable_frames: bool, has_contact: bool) -> usize {
         if has_contact {
             node.contact.observe_authentic_frame(elapsed_ms);
         }
-        node.context.planner.neighbour_count = 50;
+        node.context.selector.neighbour_count = 50;
         node.poll(now, outputs);
         let is_request = |output: &&Output| {
             matches!(
@@ -155,7 +155,7 @@ fn a_node_asks_for_the_hop_key_beside_unreadable_frames_but_not_in_a_blackout() 
 }
 
 #[test]
-fn undecryptable_frames_draw_only_announcements_from_a_member_of_a_large_group() {
+fn undecryptable_frames_draw_only_announcements_from_a_forwarder_of_a_large_group() {
     let request_count = count_key_requests(true, true);
     assert!(request_count <= 1, "{request_count} requests in 10 s");
 }

@@ -21,7 +21,8 @@ pub fn offer_health(context: &mut Context, health: UnitHealth) {
         context.replica.directory.iter_current().count(),
     );
     // One uplink, and a push by each forwarder.
-    let fleet_bytes = unit_count as f64 * REPORT_BYTES * COPY_COUNT * (1.0 + load.plan_size);
+    let fleet_bytes =
+        unit_count as f64 * REPORT_BYTES * COPY_COUNT * (1.0 + load.forwarder_set_size);
     let interval_ms = 1000.0 * fleet_bytes / (HEALTH_SHARE * load.get_bytes_per_s());
     let slot_count = context.timing.count_slots(interval_ms as Ms);
     context.replica.own_log.set_health(health, slot_count);

@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use firemesh_dissemination::context::{Context, Received, Verifier, to_own_item};
 use firemesh_dissemination::rounds::RoundTiming;
-use firemesh_dissemination::state::load::estimate_plan_size;
+use firemesh_dissemination::state::load::estimate_forwarder_set_size;
 use firemesh_dissemination::state::peers::Peer;
 use firemesh_dissemination::tasks::acknowledger::Acknowledger;
 use firemesh_dissemination::tasks::collector::Collector;
 use firemesh_dissemination::tasks::decoder::Decoder;
 use firemesh_dissemination::tasks::failover::Failover;
 use firemesh_dissemination::tasks::feedback::exchange_receipts;
+use firemesh_dissemination::tasks::link_reporter::{LinkReporter, build_link_model};
 use firemesh_dissemination::tasks::origin::Origin;
 use firemesh_dissemination::tasks::pruner::prune_item;
 use firemesh_dissemination::tasks::puller::Puller;
-use firemesh_dissemination::tasks::surveyor::{Surveyor, build_link_model};
 use firemesh_dissemination::tasks::transmitter::Transmitter;
 use firemesh_dissemination::wire::broadcast::{Broadcast, is_unsigned};
 use firemesh_dissemination::wire::item::{Item, compute_item_id};
@@ -25,7 +25,7 @@ use firemesh_link::contact::Contact;
 use firemesh_link::drops::DropReason;
 use firemesh_link::frame::{FrameKind, HEADER_BYTES, Header, Stamp, expand_time};
 use firemesh_link::radio::Ticket;
-use firemesh_log::{RecordSnapshot, Survey, Verdict};
+use firemesh_log::{LinkReport, RecordSnapshot, Verdict};
 use firemesh_replica::StateFile;
 use firemesh_sync::SyncMessage;
 use firemesh_types::{
@@ -67,7 +67,7 @@ pub struct RotatingNode {
     answers: Answers,
     live_volunteer: LiveVolunteer,
     reconciler: Reconciler,
-    surveyor: Surveyor,
+    link_reporter: LinkReporter,
     failover: Failover,
     pub(crate) contact: Contact,
     reachability: Reachability,
@@ -101,7 +101,7 @@ impl RotatingNode {
             answers: Answers::default(),
             live_volunteer: LiveVolunteer::default(),
             reconciler: Reconciler::new(boot.identity.clone()),
-            surveyor: Surveyor::default(),
+            link_reporter: LinkReporter::default(),
             failover: Failover::default(),
             contact: Contact::new((boot.now.micros / 1000) as Ms),
             reachability: Reachability::default(),
@@ -144,7 +144,11 @@ impl RotatingNode {
         if !context.replica.directory.has_current(sender) || sender == context.get_own_unit() {
             return Err(DropReason::UnknownSender);
         }
-        (self.surveyor).observe_sender(context, sender, has_current_time(context, kind, frame));
+        (self.link_reporter).observe_sender(
+            context,
+            sender,
+            has_current_time(context, kind, frame),
+        );
         match kind {
             FrameKind::Acknowledgement => {
                 let code = decode_acknowledgement(body).ok_or(DropReason::Malformed)?;
@@ -197,7 +201,7 @@ impl RotatingNode {
                 return Err(DropReason::UnknownSender);
             }
             if context.replica.directory.has_current(sender) {
-                self.surveyor.observe_sender(context, sender, false);
+                self.link_reporter.observe_sender(context, sender, false);
             }
             (self.time_challenger).observe_hop_key_epoch(context, status.hop_key_epoch);
         }
@@ -430,7 +434,7 @@ impl RotatingNode {
         if context.get_max_peer_slot() <= previous_slot {
             self.collector.remove_runs();
             self.near_units.remove_runs();
-            context.planner.remove_sites_after(self.slot + 1);
+            context.selector.remove_sites_after(self.slot + 1);
             self.origin = Origin::default();
         }
         context.retire_items();
@@ -444,23 +448,23 @@ impl RotatingNode {
         context
             .peers
             .update_estimates(context.now_ms, has_send_reports, |unit| {
-                context.planner.is_planned(unit, round.saturating_sub(1))
+                context.selector.is_selected(unit, round.saturating_sub(1))
             });
         let is_disturbed = context.peers.frame_loss > Some(DISTURBED_LOSS)
             || context.load.congestion > DISTURBED_CONGESTION;
         if is_disturbed {
             context.load.disturbed_ms = context.now_ms;
         }
-        context.planner.peer_codes = context.peers.find_range_codes(context.now_ms);
-        let range_codes = self.surveyor.measure_ranges(context);
-        if context.planner.advance(
+        context.selector.peer_codes = context.peers.find_range_codes(context.now_ms);
+        let range_codes = self.link_reporter.measure_ranges(context);
+        if context.selector.advance(
             self.slot,
             &context.replica.directory,
             range_codes,
             is_disturbed,
         ) {
-            self.surveyor.correct_membership(context);
-            context.sectors.update(&context.planner.topology);
+            self.link_reporter.correct_own_role(context);
+            context.sectors.update(&context.selector.topology);
             context.link.radio.decay_reordering();
             let replica = &mut context.replica;
             (replica.directory).set_net(
@@ -480,22 +484,23 @@ impl RotatingNode {
                 heard_count,
                 context.is_picture_fresh(),
             );
-            let mut plan_size = context.planner.get_plan_size();
-            // The first plans rest on ranges that are too short.
+            let mut forwarder_set_size = context.selector.get_mean_set_size();
+            // The first forwarder sets rest on ranges that are too short.
             if context.get_uptime_ms() < STARTUP_MS {
-                plan_size = plan_size.min(estimate_plan_size(unit_count));
+                forwarder_set_size =
+                    forwarder_set_size.min(estimate_forwarder_set_size(unit_count));
             }
             (context.load).update(
                 unit_count,
-                context.planner.topology.candidates.count_ones(..),
-                plan_size,
+                context.selector.topology.candidates.count_ones(..),
+                forwarder_set_size,
                 context.peers.delivery_ratios,
                 context.peers.frame_loss.unwrap_or(0.4),
                 context.link.radio.is_near_flood(context.now_ms),
             );
             context.update_thinning();
             context.peers.decay_failures();
-            self.surveyor.update_survey(context, range_codes);
+            self.link_reporter.update_link_report(context, range_codes);
             if context.replica.clock.has_gnss_time() {
                 context
                     .replica
@@ -504,20 +509,20 @@ impl RotatingNode {
             }
             (context.replica).remove_future_history(context.time, &mut context.outputs);
             tracing::debug!(
-                is_member = context.planner.is_on_duty(self.slot),
-                plan_size = context.load.plan_size, members = ?Vec::from_iter(context.planner.iter_members(context.get_round()).map(|unit| unit.0)),
-                cadence = context.load.cadence,
+                is_forwarder = context.selector.is_on_duty(self.slot),
+                forwarder_set_size = context.load.forwarder_set_size, forwarders = ?Vec::from_iter(context.selector.iter_forwarders(context.get_round()).map(|unit| unit.0)),
+                signing_interval = context.load.signing_interval,
                 stride = context.timing.stride,
-                ranges_m = ?context.planner.topology.ranges_m,
+                ranges_m = ?context.selector.topology.ranges_m,
                 ratios = ?context.peers.delivery_ratios,
                 congestion = context.load.congestion,
                 latency_ms = context.peers.get_latency_ms(),
                 "round started"
             );
         }
-        self.surveyor.replace_absent_members(context);
-        self.surveyor.forward_on_unplanned_link(context);
-        Surveyor::yield_to_drones(context);
+        self.link_reporter.replace_absent_forwarders(context);
+        self.link_reporter.forward_on_omitted_link(context);
+        LinkReporter::yield_to_drones(context);
         let is_joining = context.now_ms - context.joined_ms < 2 * ROUND_MS
             && context.peers.iter().next().is_some();
         // A fleet that starts together is silent until it may sign.
@@ -526,28 +531,28 @@ impl RotatingNode {
             context.load.observe_silence(
                 context.now_ms,
                 silence_ms,
-                context.planner.neighbour_count,
+                context.selector.neighbour_count,
             );
         }
         context.load.latency_ms = context.peers.get_latency_ms();
-        (context.load).update_cadence(
+        (context.load).update_signing_interval(
             self.slot,
             context.now_ms,
             // A channel can be so full that no broadcast arrives to show it.
             (context.peers.take_mean_delay_ms()).max(context.peers.own_wait_ms as f64),
-            context.peers.list_cadences(context.now_ms),
+            context.peers.list_signing_intervals(context.now_ms),
             is_joining,
         );
         context.set_stride(
-            (context.load).agree_on_stride(&context.peers.list_cadences(context.now_ms)),
+            (context.load).agree_on_stride(&context.peers.list_signing_intervals(context.now_ms)),
         );
         let heads = (context.replica.take_stored_heads(context.time).into_iter()).map(to_own_item);
         for item in heads.chain(self.origin.take_silent_run(context)) {
             self.intake.add_bundle(context, item, true);
         }
         self.live_volunteer
-            .look_for_unconnected(context, &self.surveyor);
-        self.acceptance.catch_up.poll(context, &self.surveyor);
+            .look_for_unconnected(context, &self.link_reporter);
+        self.acceptance.catch_up.poll(context, &self.link_reporter);
         self.fork_audit.start_slot(context);
         self.reachability.start_slot(context);
     }
@@ -587,7 +592,7 @@ impl RotatingNode {
         }
         if !self.reconciler.is_introducing(context, is_known) {
             self.origin
-                .poll(context, &mut self.collector, &self.surveyor);
+                .poll(context, &mut self.collector, &self.link_reporter);
         }
         self.collector.poll(context);
         self.intake.poll(context);
@@ -595,7 +600,7 @@ impl RotatingNode {
         self.fork_audit.poll(context);
         self.puller.poll(context, &self.decoder);
         self.transmitter
-            .poll(context, &self.surveyor, &mut self.collector);
+            .poll(context, &self.link_reporter, &mut self.collector);
         self.time_challenger.poll(context);
         self.reachability.poll(context);
         self.tasks_due_ms = context.wake_ms;
@@ -631,7 +636,8 @@ fn audit_pushes(context: &mut Context, sender: UnitId, broadcast: &Broadcast) {
     let is_excused = context.peers.get(sender).is_some_and(was_polluted)
         || context.load.congestion > MAX_AUDIT_CONGESTION
         || context.peers.frame_loss > Some(DISTURBED_LOSS);
-    let min_large_length = LARGE_ITEM_S * context.load.get_stream_rate() / context.load.plan_size;
+    let min_large_length =
+        LARGE_ITEM_S * context.load.get_stream_rate() / context.load.forwarder_set_size;
     let Some(audit) = (context.peers.get_mut(sender)).map(|peer| &mut peer.push_audit) else {
         return;
     };
@@ -655,12 +661,12 @@ fn audit_pushes(context: &mut Context, sender: UnitId, broadcast: &Broadcast) {
 /// in jammed dwells too.
 fn check_witness(context: &mut Context, header: Header) -> bool {
     let (now_ms, dwell) = (context.now_ms, context.link.radio.get_dwell());
-    let is_planned = (context.planner).is_planned(header.sender, context.get_round());
+    let is_selected = (context.selector).is_selected(header.sender, context.get_round());
     match (header.kind, context.peers.get_mut(header.sender).zip(dwell)) {
         (FrameKind::Uplink, _) => true,
         (FrameKind::Broadcast, Some((peer, dwell))) => {
             peer.count_dwell(now_ms, dwell);
-            is_planned && !peer.is_suspect() && now_ms - peer.dense_ms >= FLOOD_MEMORY_MS
+            is_selected && !peer.is_suspect() && now_ms - peer.dense_ms >= FLOOD_MEMORY_MS
         }
         _ => false,
     }
@@ -732,7 +738,7 @@ impl Protocol for RotatingNode {
                 let health = UnitHealth {
                     device,
                     neighbour_count: has_radio
-                        .then(|| self.surveyor.list_overheard(context).len() as u16),
+                        .then(|| self.link_reporter.list_overheard(context).len() as u16),
                     loss_percent: get_frame_loss(context).map(|loss| (100.0 * loss).round() as u8),
                 };
                 offer_health(context, health);
@@ -800,19 +806,19 @@ impl Protocol for RotatingNode {
     fn get_status(&self, now: Monotonic) -> ProtocolStatus {
         let context = &self.context;
         ProtocolStatus {
-            is_relay: context.may_relay && context.is_member(),
+            is_relay: context.may_relay && context.is_forwarder(),
             primary_relay: self.origin.get_primary(),
             heard_relay_count: context
                 .peers
                 .count_heard(context.now_ms, COLLECTOR_TIMEOUT_MS),
             frame_loss: get_frame_loss(context),
-            fixes_per_signature: context.load.cadence as u8,
+            fixes_per_signature: context.load.signing_interval as u8,
             is_congested: context.load.is_past_capacity || context.timing.is_thinning(),
             thinning: context.timing.is_thinning().then(|| ThinningStatus {
-                far_interval_ms: (context.timing.stride * context.load.cadence) as u32
+                far_interval_ms: (context.timing.stride * context.load.signing_interval) as u32
                     * context.timing.slot_ms as u32,
                 unit_count: context.count_live_units(),
-                forwarder_count: context.planner.get_plan_size().round() as usize,
+                forwarder_count: context.selector.get_mean_set_size().round() as usize,
             }),
             has_unreadable_traffic: (self.contact)
                 .has_only_unreadable_traffic((now.micros / 1000) as Ms),
@@ -838,11 +844,11 @@ impl Protocol for RotatingNode {
     }
 
     fn hold_relay_role(&mut self) {
-        self.context.planner.forced_round = self.context.get_round() + 1;
+        self.context.selector.forced_round = self.context.get_round() + 1;
     }
 
-    fn override_survey(&mut self, survey: Option<Survey>) {
-        self.surveyor.forced_survey = survey;
+    fn override_link_report(&mut self, link_report: Option<LinkReport>) {
+        self.link_reporter.forced_link_report = link_report;
     }
 
     fn get_wire_format(&self) -> WireFormat {

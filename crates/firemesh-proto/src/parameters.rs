@@ -5,7 +5,7 @@ pub(crate) use firemesh_dissemination::parameters::{
     DISTURBED_CONGESTION, DISTURBED_LOSS, FARTHER_HOLDER_COST, FORCED_ROUND_COUNT, FRAGMENT_BYTES,
     FRAME_AGE_MS, IDLE_ANSWER_FRACTION, IDLE_FRAME_COUNT, INDEPENDENT_LOSS, JOIN_MS, LOCAL_RANGE_M,
     MAX_REPAIR_COUNT, MIN_OUTDATED_AGE_MS, RECEIVE_DELAY_MS, ROUND_MS, STARTUP_MS, SYNC_SHARE,
-    Share, TIMEOUT_DELAY_COUNT, UNPLANNED_CHECK_RATE_HZ, define_share,
+    Share, TIMEOUT_DELAY_COUNT, UNSELECTED_CHECK_RATE_HZ, define_share,
 };
 pub(crate) use firemesh_link::parameters::{FLOOD_MEMORY_MS, ISOLATION_MS};
 pub(crate) use firemesh_replica::parameters::{LIVE_MS, SEARCH_TIMEOUT_MS, SILENCE_MS};
@@ -17,7 +17,7 @@ pub(crate) const VOLUNTEER_SHARE: Share = define_share(0.03, 4.0, 600, 0.5);
 
 // Uplink and collection.
 
-/// Under congestion, a small bundle from outside the plan waits until its slot has this age.
+/// Under congestion, a small bundle from outside the forwarder set waits until its slot has this age.
 pub(crate) const SMALL_BUNDLE_AGE_MS: Ms = 700;
 
 // Push.
@@ -36,14 +36,14 @@ pub(crate) const CLAIM_TIMEOUT_MS: Ms = 300;
 /// What full pressure adds to that time, and the congestion from which no claim counts as false.
 pub(crate) const PRESSURE_CLAIM_MS: f64 = 600.0;
 pub(crate) const MAX_AUDIT_CONGESTION: f64 = 6.0;
-/// A large item has this many seconds of one member's bundles.
+/// A large item has this many seconds of one forwarder's bundles.
 pub(crate) const LARGE_ITEM_S: f64 = 0.3;
-/// A holder's cost is raised to the power of the pressure, or at least this, so a calm channel
+/// A holder's cost is raised to the power of the pressure, or at least this, so an uncongested channel
 /// allows larger bursts.
 pub(crate) const MIN_ANSWER_EXPONENT: f64 = 0.3;
 /// From this cost on, a holder leaves requests for items and certificates to nearer ones.
 pub(crate) const MAX_ANSWER_COST: f64 = 12.0;
-/// The part of a member's budget that answers leave to its pushes.
+/// The part of a forwarder's budget that answers leave to its pushes.
 pub(crate) const ANSWER_RESERVE: f64 = 0.35;
 /// The least pressure with which a flooded node answers.
 pub(crate) const FLOOD_PRESSURE: f64 = 0.8;
@@ -67,9 +67,9 @@ pub(crate) const ITEM_GRACE_MS: Ms = 600;
 /// The uptimes from which heads of before the boot are shown: if no neighbour objects, and if one does.
 pub(crate) const CATCH_UP_MS: Ms = 6000;
 pub(crate) const MAX_CATCH_UP_MS: Ms = 12_000;
-/// How long such a head waits for an objection, and for an objector to deliver a newer one.
-pub(crate) const OBJECTION_MS: Ms = 1500;
-pub(crate) const MAX_OBJECTION_MS: Ms = 4000;
+/// How long such a head waits for a neighbour to claim a newer one, and to deliver it.
+pub(crate) const HEAD_CLAIM_MS: Ms = 1500;
+pub(crate) const MAX_HEAD_CLAIM_MS: Ms = 4000;
 pub(crate) const HEADS_STORE_INTERVAL_MS: Ms = 5000;
 
 /// The shortest record is a revocation: a version, a variant, a key id and a signature with its length.

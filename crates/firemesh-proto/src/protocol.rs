@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_log::{Identity, Record, RecordSnapshot, Roster, Scheme, Survey, Verdict, VerifyJob};
+use firemesh_log::{
+    Identity, LinkReport, Record, RecordSnapshot, Roster, Scheme, Verdict, VerifyJob,
+};
 use firemesh_types::{
     BackhaulEvent, BackhaulRequest, ConnectionId, DeviceHealth, FeedEvent, FrameType, GnssEpoch,
     GnssFix, HopKey, KeyId, LinkId, LinkModel, MessageBody, MessageId, MessageRefusal, Monotonic,
@@ -43,8 +45,8 @@ pub trait Protocol: Send {
     /// Makes the node a relay until calls stop, whatever the election says. For test harnesses.
     fn hold_relay_role(&mut self) {}
 
-    /// Makes the node report `survey` instead of what it measures. For test harnesses.
-    fn override_survey(&mut self, _survey: Option<Survey>) {}
+    /// Makes the node report `link_report` instead of what it measures. For test harnesses.
+    fn override_link_report(&mut self, _link_report: Option<LinkReport>) {}
 
     /// Returns the format of the protocol's frames, which selects the rogues that imitate it.
     fn get_wire_format(&self) -> WireFormat {

@@ -2,8 +2,8 @@
 
 use firemesh_dissemination::context::{Context, Received};
 use firemesh_dissemination::parameters::{
-    CADENCE_CONGESTION, MAX_VERIFY_PAUSE_MS, OPEN_REQUEST_COUNT, RETRY_MS, SHED_CONGESTION,
-    SHED_DISTANCE_M, VERIFY_MARGIN_MS,
+    MAX_VERIFY_PAUSE_MS, OPEN_REQUEST_COUNT, RETRY_MS, SHED_CONGESTION, SHED_DISTANCE_M,
+    SIGNING_INTERVAL_CONGESTION, VERIFY_MARGIN_MS,
 };
 use firemesh_dissemination::state::load::Load;
 use firemesh_dissemination::state::store::LiveItem;
@@ -85,16 +85,16 @@ fn a_fading_listener_that_asks_in_vain_stops_backing_off() {
 }
 
 #[test]
-fn congestion_adds_no_fix_once_the_predicted_cadence_has_risen() {
+fn congestion_adds_no_fix_once_the_predicted_signing_interval_has_risen() {
     let mut load = Load::new(RadioProfile::default(), Timing::from_slot_ms(SLOT_MS));
     for (slot, is_near_flood) in (0..).zip([false, false, false, true]) {
         let clear_ratio = if is_near_flood { 0.8 } else { 1.0 };
         load.update(600, 600, 7.0, [clear_ratio, 0.1], 0.4, is_near_flood);
-        load.update_cadence(slot, slot as Ms * SLOT_MS, 100.0, Vec::new(), false);
-        assert!(load.proposed_cadence <= 3, "slot {slot}");
+        load.update_signing_interval(slot, slot as Ms * SLOT_MS, 100.0, Vec::new(), false);
+        assert!(load.proposed_signing_interval <= 3, "slot {slot}");
     }
-    assert!(load.congestion > CADENCE_CONGESTION);
-    assert_eq!(load.proposed_cadence, 3);
+    assert!(load.congestion > SIGNING_INTERVAL_CONGESTION);
+    assert_eq!(load.proposed_signing_interval, 3);
 }
 
 /// Returns how long a listener waits before it checks an urgent bundle, if its last check took `delay_ms` too long.

@@ -1,13 +1,13 @@
 //! A node with two radios, which joins their nets.
 //!
-//! The second radio has a whole node of its own, with its own peers, plan and budgets. That node has the
+//! The second radio has a whole node of its own, with its own peers, forwarder set and budgets. That node has the
 //! unit's keys, and signs neither positions nor messages. It shows and stores nothing. The two are gateways
 //! to each other, over a connection in memory. journal/second-radio.md has the alternatives.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use firemesh_log::{RecordSnapshot, Survey};
+use firemesh_log::{LinkReport, RecordSnapshot};
 use firemesh_types::{
     BackhaulEvent, BackhaulRequest, ConnectionId, KeyId, LinkId, LinkModel, Monotonic,
     ProtocolStatus, SecondRadioStatus,
@@ -234,8 +234,8 @@ impl Protocol for DualRadioNode {
         self.first.hold_relay_role();
     }
 
-    fn override_survey(&mut self, survey: Option<Survey>) {
-        self.first.override_survey(survey);
+    fn override_link_report(&mut self, link_report: Option<LinkReport>) {
+        self.first.override_link_report(link_report);
     }
 
     fn get_wire_format(&self) -> WireFormat {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_log::archive::version_1::{FILE_VERSION, decode_segment};
-use firemesh_log::{RecordSnapshot, Roster, Survey, archive, encode_bundle};
+use firemesh_log::{LinkReport, RecordSnapshot, Roster, archive, encode_bundle};
 use firemesh_replica::directory::Directory;
 use firemesh_replica::record_file::load_directory;
 use firemesh_types::{KeyId, LinkModel, Monotonic, ProtocolStatus};
@@ -80,8 +80,8 @@ impl Protocol for UpgradingNode {
         self.node.hold_relay_role();
     }
 
-    fn override_survey(&mut self, survey: Option<Survey>) {
-        self.node.override_survey(survey);
+    fn override_link_report(&mut self, link_report: Option<LinkReport>) {
+        self.node.override_link_report(link_report);
     }
 
     fn get_wire_format(&self) -> WireFormat {

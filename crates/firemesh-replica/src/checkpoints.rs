@@ -1,6 +1,6 @@
-//! Chains the node's own self-contained runs by checkpoints, and adds its link survey and extension to them.
+//! Chains the node's own self-contained runs by checkpoints, and adds its link report and extension to them.
 
-use firemesh_log::{Checkpoint, Extension, MAX_SPAN_RUN_COUNT, Preamble, RunReceipt, Survey};
+use firemesh_log::{Checkpoint, Extension, LinkReport, MAX_SPAN_RUN_COUNT, Preamble, RunReceipt};
 use firemesh_types::{Slot, UnitHealth, UnitId, UpdateHash};
 
 /// A span ends at the first run after this many slots, however few runs it has.
@@ -13,18 +13,18 @@ pub struct CheckpointChain {
     span_first_slot: Slot,
     span_hashes: Vec<UpdateHash>,
     span_run_count: usize,
-    survey: Survey,
-    is_survey_due: bool,
+    link_report: LinkReport,
+    is_link_report_due: bool,
     /// The newest report that no run has carried, and the least number of slots between two.
     health: Option<(UnitHealth, u64)>,
     health_slot: Slot,
 }
 
 impl CheckpointChain {
-    /// Every checkpoint carries the survey. With `is_urgent`, so does the next run.
-    pub fn set_survey(&mut self, survey: Survey, is_urgent: bool) {
-        self.survey = survey;
-        self.is_survey_due |= is_urgent;
+    /// Every checkpoint carries the link report. With `is_urgent`, so does the next run.
+    pub fn set_link_report(&mut self, link_report: LinkReport, is_urgent: bool) {
+        self.link_report = link_report;
+        self.is_link_report_due |= is_urgent;
     }
 
     /// A checkpoint carries `health` once, if `interval_slot_count` slots have passed since the last report.
@@ -69,8 +69,9 @@ impl CheckpointChain {
             self.span_first_slot = slot;
             self.span_hashes.clear();
         }
-        let is_survey_due = std::mem::take(&mut self.is_survey_due) || checkpoint.is_some();
-        let survey = is_survey_due.then(|| self.survey.clone());
+        let is_link_report_due =
+            std::mem::take(&mut self.is_link_report_due) || checkpoint.is_some();
+        let link_report = is_link_report_due.then(|| self.link_report.clone());
         let health = self.health.take_if(|(_, interval_slot_count)| {
             checkpoint.is_some() && slot.abs_diff(self.health_slot) >= *interval_slot_count
         });
@@ -84,7 +85,7 @@ impl CheckpointChain {
             },
             max_used_slot,
             checkpoint,
-            survey,
+            link_report,
         }
         .into_boxed();
     }

@@ -29,7 +29,7 @@ struct Interval {
 impl CoverageIndex {
     pub fn new(timing: Timing) -> Self {
         Self {
-            margin: timing.get_max_cadence().max(2),
+            margin: timing.get_max_signing_interval().max(2),
             timing,
             intervals: Vec::new(),
             has_new_interval: false,

@@ -180,7 +180,7 @@ impl History {
                     (self.coverage).insert_run(
                         key.unit,
                         slot..slot + 1,
-                        self.timing.get_max_cadence(),
+                        self.timing.get_max_signing_interval(),
                         slot >= self.unsearched_slot,
                     );
                 }

@@ -71,7 +71,7 @@ pub enum Comparison {
     Known,
     New,
     /// A held run overlaps it, or lies inside its link.
-    Rival,
+    Conflicting,
 }
 
 #[derive(Default)]
@@ -210,7 +210,7 @@ impl Ledger {
             }
             let is_predecessor = first.previous.is_some_and(|link| link.hash == held.hash);
             if held.epoch == key.epoch && held.get_first_slot() <= head.slot() && !is_predecessor {
-                comparison = Comparison::Rival;
+                comparison = Comparison::Conflicting;
             }
         }
         comparison

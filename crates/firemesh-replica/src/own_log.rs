@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use firemesh_clock::{JITTER_MICROS, JUMP_LIMIT_MICROS};
 use firemesh_log::{
-    HashedUpdate, Identity, MAX_RUN_LENGTH, RunReceipt, Scheme, Signer, Survey, Update,
+    HashedUpdate, Identity, LinkReport, MAX_RUN_LENGTH, RunReceipt, Scheme, Signer, Update,
     VerifiedBundle,
 };
 use firemesh_types::{
@@ -67,9 +67,9 @@ impl OwnLog {
         }
     }
 
-    /// Every checkpoint carries the survey. With `is_urgent`, so does the next run.
-    pub fn set_survey(&mut self, survey: Survey, is_urgent: bool) {
-        self.checkpoints.set_survey(survey, is_urgent);
+    /// Every checkpoint carries the link report. With `is_urgent`, so does the next run.
+    pub fn set_link_report(&mut self, link_report: LinkReport, is_urgent: bool) {
+        self.checkpoints.set_link_report(link_report, is_urgent);
     }
 
     /// A checkpoint carries `health`, at most once in `interval_slot_count` slots.

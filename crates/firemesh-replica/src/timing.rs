@@ -37,18 +37,18 @@ impl Timing {
         if !self.is_thinning() {
             return true;
         }
-        let cadence = self.get_max_cadence();
+        let signing_interval = self.get_max_signing_interval();
         let divides_both = |divisor: &u64| {
-            cadence.is_multiple_of(*divisor) && self.stride.is_multiple_of(*divisor)
+            signing_interval.is_multiple_of(*divisor) && self.stride.is_multiple_of(*divisor)
         };
         let divisor = (1..=self.stride).rfind(divides_both).unwrap_or(1);
         // Multiples of the stride alone would reach only one of `divisor` sectors.
-        slot % self.stride == slot / self.stride % cadence * divisor / cadence
+        slot % self.stride == slot / self.stride % signing_interval * divisor / signing_interval
     }
 
     /// Returns what thinning adds to the interval between a far unit's runs.
     pub fn get_far_delay_ms(self) -> Ms {
-        ((self.recent_stride - 1) * self.get_max_cadence()) as Ms * self.slot_ms
+        ((self.recent_stride - 1) * self.get_max_signing_interval()) as Ms * self.slot_ms
     }
 
     /// Rounds up.
@@ -56,7 +56,7 @@ impl Timing {
         (duration_ms as Slot).div_ceil(self.slot_ms as Slot)
     }
 
-    pub fn get_max_cadence(self) -> u64 {
+    pub fn get_max_signing_interval(self) -> u64 {
         ((MAX_SIGNATURE_INTERVAL_MS / self.slot_ms) as u64).clamp(1, MAX_RUN_LENGTH as u64)
     }
 
@@ -86,9 +86,9 @@ mod tests {
                 stride,
                 recent_stride: stride,
             };
-            let cadence = timing.get_max_cadence();
-            for first_slot in 1000..1000 + cadence * stride {
-                let slots = (0..stride).map(|period| first_slot + period * cadence);
+            let signing_interval = timing.get_max_signing_interval();
+            for first_slot in 1000..1000 + signing_interval * stride {
+                let slots = (0..stride).map(|period| first_slot + period * signing_interval);
                 let global_count = slots.filter(|slot| timing.is_global_slot(*slot)).count();
                 assert_eq!(
                     global_count, 1,

@@ -302,13 +302,13 @@ impl Exchange {
         // A request that a liar is unlikely to answer delays no other.
         let is_better_holder = now_ms - difference.asked_ms < INTERVAL_MS
             && holding.failure_count + 1.0 < difference.failure_count;
-        let rival_count = match (is_forwarder, collection.is_urgent()) {
+        let competitor_count = match (is_forwarder, collection.is_urgent()) {
             (true, true) => 1,
             (true, false) => neighbour_count.min(8),
             (false, true) => neighbour_count / 2,
             (false, false) => neighbour_count,
         };
-        is_better_holder || difference.contention.draw(now_ms, 2, rival_count, rng)
+        is_better_holder || difference.contention.draw(now_ms, 2, competitor_count, rng)
     }
 
     /// A request that covers one of `part_count` parts of the collection is that part of a failure, until it is answered.

@@ -22,7 +22,7 @@ pub struct UnitHealth {
     pub loss_percent: Option<u8>,
 }
 
-/// A unit's health as another node has verified it, with the survey of the same run.
+/// A unit's health as another node has verified it, with the link report of the same run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HealthReport {
     pub key: KeyId,
@@ -31,7 +31,7 @@ pub struct HealthReport {
     pub health: UnitHealth,
     /// From the key's certificate.
     pub net: Option<String>,
-    /// The distances of the farthest ground and elevated unit that it hears, as the survey codes them.
+    /// The distances of the farthest ground and elevated unit that it hears, as the link report codes them.
     pub range_codes: [u8; 2],
     /// The units that should be in its range, and that it does not hear.
     pub unheard: Vec<UnitId>,

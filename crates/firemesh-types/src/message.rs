@@ -96,7 +96,7 @@ pub struct Message {
     /// As the signer claims it. `None` if it had no time.
     pub time_ms: Option<UnixMs>,
     /// Orders the messages that replace each other. It is the signer's best time, or above that of
-    /// every rival that the signer held. A repeated value proves nothing against the key.
+    /// every competitor that the signer held. A repeated value proves nothing against the key.
     pub serial: u64,
     pub body: MessageBody,
 }

@@ -227,11 +227,11 @@ fn find_conflicts<'a>(
             let mut covered = holdings[label].iter().rev().take_while(|earlier| {
                 earlier.update.sequence >= update.get_first_covered_sequence()
             });
-            let rival = covered.find(|earlier| {
+            let conflicting = covered.find(|earlier| {
                 update.conflicts_with(earlier.update)
                     && earlier.receipt.time.abs_diff(receipt.time) <= MAX_CONFLICT_GAP_MICROS
             });
-            conflicts[label] = rival.map(|&rival| [rival, holding]);
+            conflicts[label] = conflicting.map(|&conflicting| [conflicting, holding]);
             holdings[label].push(holding);
         }
     }

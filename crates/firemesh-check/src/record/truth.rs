@@ -91,7 +91,7 @@ pub enum TruthEvent {
     /// The checker works out which signed updates conflict.
     Signed(SignedUpdate),
     /// The channel handed `recipients` a frame that a rogue labelled with this update, and that
-    /// they would act on if they held no rival. An update that a node shows needs no label.
+    /// they would act on if they held no conflicting update. An update that a node shows needs no label.
     Delivered {
         key: KeyId,
         sequence: Slot,

@@ -87,7 +87,7 @@ impl PhaseTimes {
         self.micros.iter().sum()
     }
 
-    /// The wait for the signature is left out, because the cadence fixes it.
+    /// The wait for the signature is left out, because the signing interval fixes it.
     pub fn find_largest_phase(&self) -> Phase {
         (Phase::iter().filter(|&phase| phase != Phase::Signature))
             .max_by_key(|&phase| self.get_micros(phase))

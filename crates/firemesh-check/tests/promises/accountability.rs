@@ -12,7 +12,7 @@ const ROGUE_KEY: KeyId = KeyId {
 const UNMARKED: [(Clause, u64); 1] = [(Clause::ConflictNotMarked, 3)];
 
 /// Another update for the slot at 12 s.
-fn create_rival() -> SignedUpdate {
+fn create_conflicting_update() -> SignedUpdate {
     SignedUpdate {
         hash: [0xee; 16],
         ..create_update(ROGUE_KEY, 12.0)
@@ -46,9 +46,9 @@ fn deliver_update(run: &mut Run, update: SignedUpdate, recipient: usize, time_s:
     ));
 }
 
-/// Node 0 shows one update at 12.7 s, and node 1 is handed its rival at 14.2 s.
+/// Node 0 shows one update at 12.7 s, and node 1 is handed a conflicting one at 14.2 s.
 fn create_conflict(run: Run) -> Run {
-    play_rogue(run).with(|run| deliver_update(run, create_rival(), 1, 14.2))
+    play_rogue(run).with(|run| deliver_update(run, create_conflicting_update(), 1, 14.2))
 }
 
 fn mark_all(run: &Run, time_s: f64) -> Run {
@@ -98,11 +98,14 @@ fn a_link_that_contradicts_an_update_is_a_conflict() {
 }
 
 #[test]
-fn an_undelivered_rival_creates_no_obligation() {
+fn an_undelivered_conflicting_update_creates_no_obligation() {
     let run = play_rogue(Run::new(4, 30.0));
-    run.with(|run| run.truth.push((14.0, TruthEvent::Signed(create_rival()))))
-        .assert_passes();
-    run.with(|run| deliver_update(run, create_rival(), 3, 14.0))
+    run.with(|run| {
+        run.truth
+            .push((14.0, TruthEvent::Signed(create_conflicting_update())))
+    })
+    .assert_passes();
+    run.with(|run| deliver_update(run, create_conflicting_update(), 3, 14.0))
         .assert_passes();
 }
 
@@ -112,9 +115,9 @@ fn a_conflict_counts_up_to_thirty_minutes_apart() {
     run.header.warmup_s = 1900.0;
     let mut run = play_rogue(run);
     run.header.duration_s = 1900.0;
-    run.with(|run| deliver_update(run, create_rival(), 1, 1812.0))
+    run.with(|run| deliver_update(run, create_conflicting_update(), 1, 1812.0))
         .assert_violations(&UNMARKED);
-    run.with(|run| deliver_update(run, create_rival(), 1, 1813.5))
+    run.with(|run| deliver_update(run, create_conflicting_update(), 1, 1813.5))
         .assert_passes();
 }
 

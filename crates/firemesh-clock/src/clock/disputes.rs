@@ -135,15 +135,15 @@ impl Clock {
         let Some(TimeBase { offset_micros }) = self.base else {
             return true;
         };
-        let [objection_count, support_count] =
+        let [disagreement_count, support_count] =
             (self.neighbours).count_step_votes(now, offset_micros, step_micros);
         let count_wall_clock =
             |micros, other| usize::from(supports(self.wall_micros, micros, other));
         // A source that has become prompter than the neighbours' would otherwise lose every fix.
         (0..=CONFLICT_MICROS).contains(&(step_micros - offset_micros))
-            || objection_count == 0
+            || disagreement_count == 0
             || 1 + support_count + count_wall_clock(step_micros, offset_micros)
-                > objection_count + count_wall_clock(offset_micros, step_micros)
+                > disagreement_count + count_wall_clock(offset_micros, step_micros)
     }
 
     /// Call it with each new best estimate. `abandoned` is the one that it has jumped from.

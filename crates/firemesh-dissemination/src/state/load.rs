@@ -1,6 +1,6 @@
-//! The airtime arithmetic: the cadence, and each sender's part of each share of the channel.
+//! The airtime arithmetic: the signing interval, and each sender's part of each share of the channel.
 //!
-//! It follows the fleet's size, the plan's size and the loss. Delay can only lower the load.
+//! It follows the fleet's size, the forwarder set's size and the loss. Delay can only lower the load.
 
 use firemesh_replica::timing::Timing;
 use firemesh_types::{RadioProfile, Slot, find_percentile};
@@ -26,13 +26,13 @@ pub const IMPORT_REDUNDANCY: f64 = 2.0;
 const REPEAT_FACTOR: f64 = 1.8;
 /// A broadcast has four bits for it.
 const MAX_PROPOSAL: u64 = 16;
-/// The plan's size for a large fleet of which nothing is known.
-const INITIAL_PLAN_SIZE: f64 = 10.0;
-/// The units that are taken to run for each that has been heard, on a channel that stays calm.
+/// The forwarder set's size for a large fleet of which nothing is known.
+const INITIAL_FORWARDER_SET_SIZE: f64 = 10.0;
+/// The units that are taken to run for each that has been heard, on a channel that stays uncongested.
 const MIN_UNIT_FACTOR: f64 = 4.0;
 /// Each congested round doubles that factor, and each other round multiplies it by this.
 const UNIT_FACTOR_DECAY: f64 = 0.97;
-/// The cadence does not fall while the live units exceed their running mean by this factor.
+/// The signing interval does not fall while the live units exceed their running mean by this factor.
 const MAX_STEADY_GROWTH: f64 = 1.02;
 /// A larger roster can fill the channel so that a node hears only few of its units.
 const MAX_SMALL_ROSTER_COUNT: usize = 200;
@@ -48,18 +48,18 @@ pub struct Load {
     unit_factor: f64,
     /// True if few units run, by an estimate that joining and congestion do not raise.
     pub is_fleet_small: bool,
-    pub plan_size: f64,
+    pub forwarder_set_size: f64,
     /// Fixes per signature.
-    pub cadence: u64,
-    /// The cadence that this node asks for in its broadcasts.
-    pub proposed_cadence: u64,
-    predicted_cadence: u64,
+    pub signing_interval: u64,
+    /// The signing interval that this node asks for in its broadcasts.
+    pub proposed_signing_interval: u64,
+    predicted_signing_interval: u64,
     /// False until the first `update`.
     has_prediction: bool,
     /// Over the last rounds.
     mean_live_count: f64,
     is_near_flood: bool,
-    /// When congestion last raised the cadence.
+    /// When congestion last raised the signing interval.
     congested_ms: Ms,
     /// How long that outlasts the congestion.
     hold_ms: Ms,
@@ -70,8 +70,8 @@ pub struct Load {
     scarcity: f64,
     /// How far the predicted load is below `IDLE_LOAD_SHARE`.
     pub idle_share: f64,
-    /// How many forwarders besides the members an idle channel has room for.
-    pub spare_member_count: usize,
+    /// How many spare forwarders an idle channel has room for.
+    pub spare_forwarder_count: usize,
     /// Of the runs that were new in this slot.
     arrival_ages_ms: Vec<Ms>,
     /// Of one hop on an idle channel.
@@ -87,26 +87,27 @@ pub struct Load {
     unknown_until_ms: Ms,
     /// When congestion or loss last disturbed the channel.
     pub disturbed_ms: Ms,
-    /// True if even the highest cadence does not fit, so that far units age.
+    /// True if even the highest signing interval does not fit, so that far units age.
     pub is_past_capacity: bool,
     pub thinning: Thinning,
 }
 
-/// Returns the usual size of a fleet's plans.
-pub fn estimate_plan_size(unit_count: usize) -> f64 {
-    INITIAL_PLAN_SIZE.min((unit_count as f64).sqrt() / 2.0)
+/// Returns the usual size of a fleet's forwarder sets.
+pub fn estimate_forwarder_set_size(unit_count: usize) -> f64 {
+    INITIAL_FORWARDER_SET_SIZE.min((unit_count as f64).sqrt() / 2.0)
 }
 
 /// Returns the bytes of the bundles of one signing period.
-fn predict_stream_bytes(unit_count: f64, plan_size: f64, cadence: u64) -> f64 {
-    unit_count * (MEMBER_BYTES + FIX_BYTES * cadence as f64) + 2.0 * plan_size * BUNDLE_HEADER_BYTES
+fn predict_stream_bytes(unit_count: f64, forwarder_set_size: f64, signing_interval: u64) -> f64 {
+    unit_count * (MEMBER_BYTES + FIX_BYTES * signing_interval as f64)
+        + 2.0 * forwarder_set_size * BUNDLE_HEADER_BYTES
 }
 
-/// What a fleet needs of the channel, at the cadence that its nodes choose.
+/// What a fleet needs of the channel, at the signing interval that its nodes choose.
 pub struct LoadPrediction {
     /// Of uplinks and pushes.
     pub share: f64,
-    pub cadence: u64,
+    pub signing_interval: u64,
     pub is_past_capacity: bool,
 }
 
@@ -115,21 +116,21 @@ pub fn predict_load(
     radio: RadioProfile,
     slot_ms: u32,
     unit_count: usize,
-    member_count: f64,
+    forwarder_count: f64,
     fading_loss: f64,
 ) -> LoadPrediction {
     let mut load = Load::new(radio, Timing::from_slot_ms(slot_ms.into()));
     load.update(
         unit_count,
         unit_count,
-        member_count,
+        forwarder_count,
         [1.0 - fading_loss, 0.0],
         0.4,
         false,
     );
     LoadPrediction {
-        share: load.predict_share(load.predicted_cadence, fading_loss),
-        cadence: load.predicted_cadence,
+        share: load.predict_share(load.predicted_signing_interval, fading_loss),
+        signing_interval: load.predicted_signing_interval,
         is_past_capacity: load.is_past_capacity,
     }
 }
@@ -144,22 +145,22 @@ impl Load {
             full_roster_until_ms: NEVER,
             unit_factor: MIN_UNIT_FACTOR,
             is_fleet_small: false,
-            plan_size: INITIAL_PLAN_SIZE,
-            cadence: timing.get_max_cadence(),
+            forwarder_set_size: INITIAL_FORWARDER_SET_SIZE,
+            signing_interval: timing.get_max_signing_interval(),
             is_past_capacity: false,
             thinning: Thinning::default(),
-            proposed_cadence: timing.get_max_cadence(),
-            predicted_cadence: timing.get_max_cadence(),
+            proposed_signing_interval: timing.get_max_signing_interval(),
+            predicted_signing_interval: timing.get_max_signing_interval(),
             has_prediction: false,
             mean_live_count: 0.0,
             congested_ms: NEVER,
-            hold_ms: CADENCE_HOLD_MS,
+            hold_ms: SIGNING_INTERVAL_HOLD_MS,
             is_near_flood: false,
             unsensed_loss: 0.0,
             repeat_factor: REPEAT_FACTOR,
             scarcity: 1.0,
             idle_share: 0.0,
-            spare_member_count: 0,
+            spare_forwarder_count: 0,
             arrival_ages_ms: Vec::new(),
             latency_ms: 0,
             lateness_ms: 0,
@@ -200,12 +201,12 @@ impl Load {
     }
 
     /// `unit_count` is the result of `estimate_unit_count`.
-    /// `live_count` of them are in the plans, whose size understates the rest.
+    /// `live_count` of them are in the forwarder sets, whose size understates the rest.
     pub fn update(
         &mut self,
         unit_count: usize,
         live_count: usize,
-        plan_size: f64,
+        forwarder_set_size: f64,
         [clear_ratio, suspect_ratio]: [f64; 2],
         frame_loss: f64,
         is_near_flood: bool,
@@ -229,106 +230,115 @@ impl Load {
         };
         self.unit_count = unit_count.max(1) as f64;
         let missing_fraction = 1.0 - (live_count as f64 / self.unit_count).min(1.0);
-        self.plan_size = (plan_size + missing_fraction * estimate_plan_size(unit_count)).max(1.0);
-        let fits = |cadence: &u64| {
-            let margin = if *cadence < self.predicted_cadence {
+        self.forwarder_set_size = (forwarder_set_size
+            + missing_fraction * estimate_forwarder_set_size(unit_count))
+        .max(1.0);
+        let fits = |signing_interval: &u64| {
+            let margin = if *signing_interval < self.predicted_signing_interval {
                 LOAD_HYSTERESIS
             } else {
                 0.0
             };
-            let share = match (*cadence, self.is_slow()) {
+            let share = match (*signing_interval, self.is_slow()) {
                 (1, true) => SLOW_UNBATCHED_LOAD_SHARE,
                 (1, false) => UNBATCHED_LOAD_SHARE,
                 (2, true) => SLOW_LOAD_SHARE,
                 (3, true) => SLOW_STRAINED_LOAD_SHARE,
                 _ => LOAD_SHARE,
             };
-            self.predict_share(*cadence, unsensed_loss)
+            self.predict_share(*signing_interval, unsensed_loss)
                 <= share
                     - margin
                     - if (is_near_flood || unsensed_loss > INDEPENDENT_LOSS)
-                        && self.get_period_s(*cadence) <= 1.0
+                        && self.get_period_s(*signing_interval) <= 1.0
                     {
                         FLOOD_SHARE
                     } else {
                         0.0
                     }
         };
-        let cadence = (1..=self.timing.get_max_cadence()).find(fits);
-        self.is_past_capacity = cadence.is_none();
-        let cadence = cadence.unwrap_or(self.timing.get_max_cadence());
-        // Just after a heal, the plans are those of one side. An IP radio would queue what does not fit.
+        let signing_interval = (1..=self.timing.get_max_signing_interval()).find(fits);
+        self.is_past_capacity = signing_interval.is_none();
+        let signing_interval = signing_interval.unwrap_or(self.timing.get_max_signing_interval());
+        // Just after a heal, the forwarder sets are those of one side. An IP radio would queue what does not fit.
         let is_growing = live_count as f64 > MAX_STEADY_GROWTH * self.mean_live_count;
         self.mean_live_count = self.mean_live_count.midpoint(live_count as f64);
         let is_held = !self.radio.has_send_reports
             && self.unit_count >= MIN_PHASED_UNIT_COUNT
             && self.has_prediction
             && (is_growing || self.get_peak_congestion() >= 1.0);
-        if cadence > self.predicted_cadence || !is_held {
-            self.predicted_cadence = cadence;
+        if signing_interval > self.predicted_signing_interval || !is_held {
+            self.predicted_signing_interval = signing_interval;
         }
         self.has_prediction = true;
         self.idle_share =
-            (IDLE_LOAD_SHARE - self.predict_share(self.cadence, unsensed_loss)).max(0.0);
+            (IDLE_LOAD_SHARE - self.predict_share(self.signing_interval, unsensed_loss)).max(0.0);
         // One burst fills a slow channel for seconds.
         let spare_share = if self.is_slow() { 0.0 } else { self.idle_share };
-        self.spare_member_count =
-            (spare_share / self.predict_member_share(self.cadence, unsensed_loss)) as usize;
-        self.scarcity = if self.is_slow() || self.get_period_s(self.cadence) > 1.0 {
+        self.spare_forwarder_count = (spare_share
+            / self.predict_forwarder_share(self.signing_interval, unsensed_loss))
+            as usize;
+        self.scarcity = if self.is_slow() || self.get_period_s(self.signing_interval) > 1.0 {
             1.0
         } else {
             ((self.predict_share(2, unsensed_loss) / LOAD_SHARE - 0.95) * 4.0).clamp(0.0, 1.0)
         };
     }
 
-    /// Call it once in each round. Unlike the cadence, the stride follows only the units and the loss that the node observes.
+    /// Call it once in each round. Unlike the signing interval, the stride follows only the units and
+    /// the loss that the node observes.
     pub fn update_thinning(
         &mut self,
         now_ms: Ms,
         live_count: usize,
-        member_count: usize,
+        forwarder_count: usize,
         frame_loss: Option<f64>,
     ) {
-        let (cadence, unit_count) = (self.timing.get_max_cadence(), live_count as f64);
-        let stream_bytes = predict_stream_bytes(unit_count, member_count as f64, cadence);
+        let (signing_interval, unit_count) =
+            (self.timing.get_max_signing_interval(), live_count as f64);
+        let stream_bytes =
+            predict_stream_bytes(unit_count, forwarder_count as f64, signing_interval);
         let factor = if self.radio.has_send_reports {
             1.0
         } else {
             IP_DEMAND_FACTOR
         };
         let demand = Demand {
-            uplink_share: factor * self.predict_uplink_share(unit_count, cadence),
-            member_share: factor * self.predict_copy_share(stream_bytes, cadence, REPEAT_FACTOR),
-            member_count,
+            uplink_share: factor * self.predict_uplink_share(unit_count, signing_interval),
+            forwarder_share: factor
+                * self.predict_copy_share(stream_bytes, signing_interval, REPEAT_FACTOR),
+            forwarder_count,
         };
         let was_disturbed = now_ms - self.disturbed_ms < THINNING_ROUND_COUNT as Ms * ROUND_MS;
         self.thinning.update(demand, frame_loss, was_disturbed);
     }
 
-    /// Returns the cadence for the node's broadcasts. Each step above the highest cadence is one of the stride.
+    /// Returns the signing interval for the node's broadcasts. Each step above the highest signing
+    /// interval is one of the stride.
     pub fn encode_proposal(&self) -> u8 {
-        let is_max = self.proposed_cadence == self.timing.get_max_cadence();
+        let is_max = self.proposed_signing_interval == self.timing.get_max_signing_interval();
         let step_count = if is_max {
             self.thinning.proposed_stride - 1
         } else {
             0
         };
-        (self.proposed_cadence + step_count).min(MAX_PROPOSAL) as u8
+        (self.proposed_signing_interval + step_count).min(MAX_PROPOSAL) as u8
     }
 
     /// Returns the stride, given the neighbours' results of `encode_proposal`.
     pub fn agree_on_stride(&self, proposals: &[u64]) -> u64 {
-        let max_cadence = self.timing.get_max_cadence();
-        let strides = (proposals.iter()).map(|proposal| 1 + proposal.saturating_sub(max_cadence));
-        match self.cadence == max_cadence {
+        let max_signing_interval = self.timing.get_max_signing_interval();
+        let strides =
+            (proposals.iter()).map(|proposal| 1 + proposal.saturating_sub(max_signing_interval));
+        match self.signing_interval == max_signing_interval {
             true => self.thinning.agree_on_stride(strides),
             false => 1,
         }
     }
 
-    /// Call it once in each slot. Neighbours must share a cadence to share bundles, so the node
+    /// Call it once in each slot. Neighbours must share a signing interval to share bundles, so the node
     /// takes the median of their proposals and its own.
-    pub fn update_cadence(
+    pub fn update_signing_interval(
         &mut self,
         slot: Slot,
         now_ms: Ms,
@@ -358,41 +368,43 @@ impl Load {
         self.recent_congestion[slot as usize % 4] = self.congestion;
 
         // Each further fix takes half a second from the deadline, and saves less airtime.
-        let may_increase = self.get_period_s(self.predicted_cadence) <= 1.0;
-        let is_congested = self.congestion > CADENCE_CONGESTION && may_increase;
-        let calm_ms = now_ms - self.congested_ms;
-        if is_congested && calm_ms > self.hold_ms + ROUND_MS {
-            // Congestion that returns with the lower cadence has a cause that the prediction lacks.
-            self.hold_ms = match calm_ms < self.hold_ms + RECURRING_HOLD_MS {
+        let may_increase = self.get_period_s(self.predicted_signing_interval) <= 1.0;
+        let is_congested = self.congestion > SIGNING_INTERVAL_CONGESTION && may_increase;
+        let uncongested_ms = now_ms - self.congested_ms;
+        if is_congested && uncongested_ms > self.hold_ms + ROUND_MS {
+            // Congestion that returns with the lower signing interval has a cause that the prediction lacks.
+            self.hold_ms = match uncongested_ms < self.hold_ms + RECURRING_HOLD_MS {
                 true => RECURRING_HOLD_MS,
-                false => CADENCE_HOLD_MS,
+                false => SIGNING_INTERVAL_HOLD_MS,
             };
         }
         if is_congested {
             self.congested_ms = now_ms;
         }
         let increase = u64::from(may_increase && now_ms - self.congested_ms < self.hold_ms);
-        self.proposed_cadence =
-            (self.predicted_cadence + increase).min(self.timing.get_max_cadence());
-        proposals.push(self.proposed_cadence);
-        let median = find_percentile(proposals, 49).unwrap_or(self.proposed_cadence);
-        let target = median.clamp(1, self.timing.get_max_cadence());
+        self.proposed_signing_interval = (self.predicted_signing_interval + increase)
+            .min(self.timing.get_max_signing_interval());
+        proposals.push(self.proposed_signing_interval);
+        let median = find_percentile(proposals, 49).unwrap_or(self.proposed_signing_interval);
+        let target = median.clamp(1, self.timing.get_max_signing_interval());
         // Where two schedules begin together, a change makes no unit sign twice in a row.
-        let is_aligned =
-            |cadence: &u64| slot.is_multiple_of(*cadence) && slot.is_multiple_of(self.cadence);
-        let between = self.cadence.min(target)..=self.cadence.max(target);
+        let is_aligned = |signing_interval: &u64| {
+            slot.is_multiple_of(*signing_interval) && slot.is_multiple_of(self.signing_interval)
+        };
+        let between = self.signing_interval.min(target)..=self.signing_interval.max(target);
         let aligned = between
             .filter(is_aligned)
-            .min_by_key(|cadence| cadence.abs_diff(target));
+            .min_by_key(|signing_interval| signing_interval.abs_diff(target));
         // A flood fills the channel sooner than the schedules align.
-        self.cadence = if is_joining || self.is_near_flood && target > self.cadence {
-            target
-        } else {
-            aligned.unwrap_or(self.cadence)
-        };
+        self.signing_interval =
+            if is_joining || self.is_near_flood && target > self.signing_interval {
+                target
+            } else {
+                aligned.unwrap_or(self.signing_interval)
+            };
     }
 
-    /// Call it in each slot, before `update_cadence`, with the time since any frame arrived.
+    /// Call it in each slot, before `update_signing_interval`, with the time since any frame arrived.
     ///
     /// In a blackout every origin loses its run, and an IP radio queues all their repeats. The first
     /// delays afterwards are short, because no bundle is on its way yet. So the congestion stays unknown
@@ -408,7 +420,7 @@ impl Load {
             && self.idle_share == 0.0
         {
             self.unknown_until_ms =
-                now_ms + self.cadence as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS;
+                now_ms + self.signing_interval as Ms * self.timing.slot_ms + BUNDLE_TIMEOUT_MS;
         }
     }
 
@@ -422,7 +434,7 @@ impl Load {
             .extend(std::iter::repeat_n(age_ms, run_count));
     }
 
-    /// Returns how long bundles wait in the members' queues. Lateness on an idle channel is not that.
+    /// Returns how long bundles wait in the forwarders' queues. Lateness on an idle channel is not that.
     pub fn get_backlog_ms(&self) -> Ms {
         (self.lateness_ms as f64 * self.congestion.min(1.0) * BACKLOG_FACTOR) as Ms
     }
@@ -440,15 +452,15 @@ impl Load {
     /// Returns how often all units can repeat their uplinks within `BLIND_SHARE` of the channel.
     pub fn get_blind_interval_ms(&self) -> Ms {
         let uplink_share = self.unit_count * self.get_cost(UPLINK_BYTES as usize)
-            / (self.get_period_s(self.cadence) * self.get_bytes_per_s());
-        let end_ms =
-            (self.timing.get_uplink_end_ms() as f64).min(1000.0 * self.get_period_s(self.cadence));
+            / (self.get_period_s(self.signing_interval) * self.get_bytes_per_s());
+        let end_ms = (self.timing.get_uplink_end_ms() as f64)
+            .min(1000.0 * self.get_period_s(self.signing_interval));
         (end_ms * uplink_share / BLIND_SHARE) as Ms
     }
 
     /// Returns a value that rises from 0 while the channel has room, to 1 when it has none.
     pub fn get_pressure(&self) -> f64 {
-        ((self.congestion - CALM_CONGESTION) / PRESSURE_SPAN).clamp(0.0, 1.0)
+        ((self.congestion - ZERO_PRESSURE_CONGESTION) / PRESSURE_SPAN).clamp(0.0, 1.0)
     }
 
     /// Returns a value that rises from 0 while queues come from bursts and drain, to 1 when they stand.
@@ -462,13 +474,13 @@ impl Load {
         if self.unit_count < MIN_PHASED_UNIT_COUNT {
             1
         } else {
-            self.cadence
+            self.signing_interval
         }
     }
 
     /// Returns the age of a slot at which the first fix of its runs is late.
     pub fn get_deadline_age_ms(&self) -> Ms {
-        DEADLINE_MS - (self.cadence as Ms - 1) * self.timing.slot_ms
+        DEADLINE_MS - (self.signing_interval as Ms - 1) * self.timing.slot_ms
     }
 
     /// Stretches a wait for repairs by the time that the signing interval leaves.
@@ -527,21 +539,24 @@ impl Load {
         share * self.get_bytes_per_s() / self.unit_count
     }
 
-    /// Returns the bytes a second of `share` that fall to one member.
-    pub fn get_member_rate(&self, share: f64) -> f64 {
-        // A plan that is out of date, or that liars have enlarged, must not throttle its members.
-        share * self.get_bytes_per_s() / self.plan_size.min(MAX_BUDGET_PLAN_SIZE)
+    /// Returns the bytes a second of `share` that fall to one forwarder.
+    pub fn get_forwarder_rate(&self, share: f64) -> f64 {
+        // A forwarder set that is out of date, or that liars have enlarged, must not throttle its forwarders.
+        share * self.get_bytes_per_s() / self.forwarder_set_size.min(MAX_BUDGET_FORWARDER_COUNT)
     }
 
     /// Returns the bytes a second of all bundles, sent once.
     pub fn get_stream_rate(&self) -> f64 {
-        predict_stream_bytes(self.unit_count, self.plan_size, self.cadence)
-            / self.get_period_s(self.cadence)
+        predict_stream_bytes(
+            self.unit_count,
+            self.forwarder_set_size,
+            self.signing_interval,
+        ) / self.get_period_s(self.signing_interval)
     }
 
-    /// Returns the airtime in which `member_count` forwarders send one run of `unit_count` imported units.
-    pub fn get_import_cost_s(&self, unit_count: usize, member_count: f64) -> f64 {
-        unit_count as f64 * IMPORTED_RUN_BYTES * member_count * IMPORT_REDUNDANCY
+    /// Returns the airtime in which `forwarder_count` forwarders send one run of `unit_count` imported units.
+    pub fn get_import_cost_s(&self, unit_count: usize, forwarder_count: f64) -> f64 {
+        unit_count as f64 * IMPORTED_RUN_BYTES * forwarder_count * IMPORT_REDUNDANCY
             / self.get_bytes_per_s()
     }
 
@@ -578,10 +593,10 @@ impl Load {
             .clamp(10, self.timing.slot_ms / 2)
     }
 
-    /// The members of three rounds share the digests' airtime, or all senders heard if those are more.
+    /// The forwarders of three rounds share the digests' airtime, or all senders heard if those are more.
     pub fn get_digest_interval_ms(&self, heard_count: usize) -> Ms {
         let cost = self.get_cost(OVERHEAD_BYTES) + DIGEST_BYTES;
-        let sender_count = CLASS_COUNT as f64 * self.plan_size;
+        let sender_count = CLASS_COUNT as f64 * self.forwarder_set_size;
         let interval_ms = (1000.0 * cost * sender_count / (DIGEST_SHARE * self.get_bytes_per_s()))
             .clamp(100.0, 500.0);
         (interval_ms * (heard_count as f64 / sender_count).max(1.0)) as Ms
@@ -592,33 +607,45 @@ impl Load {
         self.get_stream_rate() * REPEAT_FACTOR / self.get_bytes_per_s()
     }
 
-    fn get_period_s(&self, cadence: u64) -> f64 {
-        cadence as f64 * self.timing.slot_ms as f64 / 1000.0
+    fn get_period_s(&self, signing_interval: u64) -> f64 {
+        signing_interval as f64 * self.timing.slot_ms as f64 / 1000.0
     }
 
-    fn predict_share(&self, cadence: u64, unsensed_loss: f64) -> f64 {
-        self.predict_uplink_share(self.unit_count, cadence)
-            + self.plan_size * self.predict_member_share(cadence, unsensed_loss)
-            + (self.get_import_cost_s(self.imported_unit_count, self.plan_size)
-                / self.get_period_s(cadence))
+    fn predict_share(&self, signing_interval: u64, unsensed_loss: f64) -> f64 {
+        self.predict_uplink_share(self.unit_count, signing_interval)
+            + self.forwarder_set_size
+                * self.predict_forwarder_share(signing_interval, unsensed_loss)
+            + (self.get_import_cost_s(self.imported_unit_count, self.forwarder_set_size)
+                / self.get_period_s(signing_interval))
             .min(IMPORT_SHARE)
     }
 
-    fn predict_uplink_share(&self, unit_count: f64, cadence: u64) -> f64 {
+    fn predict_uplink_share(&self, unit_count: f64, signing_interval: u64) -> f64 {
         let uplink_bytes = unit_count * self.get_cost(UPLINK_BYTES as usize) * REPEAT_FACTOR;
-        uplink_bytes / self.get_period_s(cadence) / self.get_bytes_per_s()
+        uplink_bytes / self.get_period_s(signing_interval) / self.get_bytes_per_s()
     }
 
-    fn predict_member_share(&self, cadence: u64, unsensed_loss: f64) -> f64 {
-        let stream_bytes = predict_stream_bytes(self.unit_count, self.plan_size, cadence);
+    fn predict_forwarder_share(&self, signing_interval: u64, unsensed_loss: f64) -> f64 {
+        let stream_bytes =
+            predict_stream_bytes(self.unit_count, self.forwarder_set_size, signing_interval);
         // Parity must also cover the variance of the losses that the sender cannot sense.
         let parity_factor = PARITY_FACTOR * (unsensed_loss - MIN_PARITY_LOSS).max(0.0).sqrt();
-        self.predict_copy_share(stream_bytes, cadence, self.repeat_factor + parity_factor)
+        self.predict_copy_share(
+            stream_bytes,
+            signing_interval,
+            self.repeat_factor + parity_factor,
+        )
     }
 
-    fn predict_copy_share(&self, stream_bytes: f64, cadence: u64, repeat_factor: f64) -> f64 {
-        let frame_count = stream_bytes / (1.5 * self.get_coded_payload() as f64) + cadence as f64;
+    fn predict_copy_share(
+        &self,
+        stream_bytes: f64,
+        signing_interval: u64,
+        repeat_factor: f64,
+    ) -> f64 {
+        let frame_count =
+            stream_bytes / (1.5 * self.get_coded_payload() as f64) + signing_interval as f64;
         let copy_bytes = stream_bytes + frame_count * self.get_cost(OVERHEAD_BYTES);
-        copy_bytes * repeat_factor / self.get_period_s(cadence) / self.get_bytes_per_s()
+        copy_bytes * repeat_factor / self.get_period_s(signing_interval) / self.get_bytes_per_s()
     }
 }

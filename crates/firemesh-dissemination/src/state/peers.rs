@@ -45,7 +45,7 @@ pub struct Peer {
     pub heard_ms: Ms,
     pub is_busy: bool,
 
-    pub cadence: u8,
+    pub signing_interval: u8,
     range_codes: [u8; 3],
     /// Requests since it last delivered something new: for items, and for records or heads.
     pub unanswered_count: u8,
@@ -53,7 +53,7 @@ pub struct Peer {
     /// The items that it alone has listed lately, and that never arrived.
     pub unfulfilled_count: u8,
     pub push_audit: PushAudit,
-    /// For bundles of few members, which cost far more for each update.
+    /// For bundles of few forwarders, which cost far more for each update.
     pub small_bundle_budget: Budget,
     /// A key in its last bundle for which this node has no certificate.
     pub unknown_key: Option<KeyId>,
@@ -136,7 +136,7 @@ impl Peer {
         self.duty_mask & 0b11 == 0b11
     }
 
-    /// Returns whether its last frame tells whether it is a member of `round`.
+    /// Returns whether its last frame tells whether it is a forwarder of `round`.
     pub fn knows_round(&self, round: u64) -> bool {
         self.next_round >= round
     }
@@ -295,7 +295,7 @@ impl Peers {
                 unit,
                 heard_ms: now_ms,
                 is_busy: false,
-                cadence: 0,
+                signing_interval: 0,
                 range_codes: [0; 3],
                 unanswered_count: 0,
                 unanswered_sync_count: 0,
@@ -337,7 +337,7 @@ impl Peers {
             .as_ref()
             .map_or(peer.range_codes, |digest| digest.range_codes);
         (peer.next_round, peer.duty_mask) = (round + 1, broadcast.duty_mask);
-        peer.cadence = broadcast.cadence;
+        peer.signing_interval = broadcast.signing_interval;
         peer.add_delay(excess_transit_ms, spread_ms);
         self.update_delay(now_ms);
     }
@@ -481,12 +481,12 @@ impl Peers {
         })
     }
 
-    pub fn list_cadences(&self, now_ms: Ms) -> Vec<u64> {
+    pub fn list_signing_intervals(&self, now_ms: Ms) -> Vec<u64> {
         let recent = self
             .peers
             .iter()
             .filter(|peer| now_ms - peer.heard_ms < ROUND_MS);
-        recent.map(|peer| peer.cadence.into()).collect()
+        recent.map(|peer| peer.signing_interval.into()).collect()
     }
 
     /// Call it once in each slot.
@@ -494,13 +494,13 @@ impl Peers {
         &mut self,
         now_ms: Ms,
         has_send_reports: bool,
-        is_planned: impl Fn(UnitId) -> bool,
+        is_selected: impl Fn(UnitId) -> bool,
     ) {
         self.peers
             .retain(|peer| now_ms - peer.heard_ms < RETENTION_MS);
-        // Liars could outnumber the members, but rarely are members.
-        if self.peers.iter().any(|peer| is_planned(peer.unit)) {
-            let others = self.peers.iter_mut().filter(|peer| !is_planned(peer.unit));
+        // Liars could outnumber the forwarders, but rarely are forwarders.
+        if self.peers.iter().any(|peer| is_selected(peer.unit)) {
+            let others = self.peers.iter_mut().filter(|peer| !is_selected(peer.unit));
             others.for_each(|peer| peer.sample_counts = Default::default());
         }
 

@@ -31,7 +31,7 @@ impl PushAudit {
         self.score < 0
     }
 
-    /// Call it once in each round, so that a peer that no plan uses can recover.
+    /// Call it once in each round, so that a peer that no forwarder set uses can recover.
     pub fn decay_score(&mut self) {
         self.score -= i8::from(self.score > 0);
     }

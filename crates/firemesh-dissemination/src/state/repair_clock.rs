@@ -22,10 +22,10 @@ impl Default for RepairClock {
 
 impl RepairClock {
     /// Takes the wait for the air that the neighbours' frames show.
-    pub fn set_queue_delay(&mut self, now_ms: Ms, queue_delay_ms: Ms, calm_delay_ms: Ms) {
+    pub fn set_queue_delay(&mut self, now_ms: Ms, queue_delay_ms: Ms, uncongested_delay_ms: Ms) {
         self.time_ms += (now_ms - self.updated_ms) as f64 * self.rate;
         self.updated_ms = now_ms;
-        let ratio = calm_delay_ms as f64 / queue_delay_ms.max(1) as f64;
+        let ratio = uncongested_delay_ms as f64 / queue_delay_ms.max(1) as f64;
         self.rate = ratio.powi(2).clamp(MIN_REPAIR_RATE, 1.0);
     }
 
@@ -44,7 +44,7 @@ mod tests {
 
     #[test]
     fn the_rate_falls_with_the_square_of_the_queue_delay_within_its_limits() {
-        for (queue_delay_ms, calm_delay_ms, expected) in [
+        for (queue_delay_ms, uncongested_delay_ms, expected) in [
             (0, 10, 1.0),
             (10, 10, 1.0),
             (20, 10, 0.25),
@@ -52,7 +52,7 @@ mod tests {
             (0, 0, MIN_REPAIR_RATE),
         ] {
             let mut clock = RepairClock::default();
-            clock.set_queue_delay(0, queue_delay_ms, calm_delay_ms);
+            clock.set_queue_delay(0, queue_delay_ms, uncongested_delay_ms);
             assert_eq!(
                 clock.get_rate(),
                 expected,

@@ -3,7 +3,7 @@
 
 use firemesh_types::UnitId;
 
-use crate::plan::Topology;
+use crate::forwarder_set::Topology;
 
 /// A link this near the nominal range may not work, so it is used only if no other does.
 const SAFE_RANGE_FACTOR: f32 = 0.95;
@@ -40,19 +40,19 @@ impl Sectors {
         }
     }
 
-    /// Returns `members`, nearest to the sector's centre first.
+    /// Returns `forwarders`, nearest to the sector's centre first.
     pub fn rank_collectors(
         &self,
         topology: &Topology,
         [sector, sector_count]: [u64; 2],
-        members: impl Iterator<Item = UnitId>,
+        forwarders: impl Iterator<Item = UnitId>,
     ) -> Vec<UnitId> {
         let [start, end] = [sector, sector + 1]
             .map(|bound| (bound as usize * self.units.len()).div_ceil(sector_count as usize));
         let centre = compute_centre(topology, self.units[start..end].iter().copied());
-        let mut members =
-            Vec::from_iter(members.filter(|unit| topology.known.contains(unit.to_index())));
-        members.sort_by_cached_key(|unit| {
+        let mut forwarders =
+            Vec::from_iter(forwarders.filter(|unit| topology.known.contains(unit.to_index())));
+        forwarders.sort_by_cached_key(|unit| {
             let [east, north] = topology.positions[unit.to_index()];
             // In whole steps, so that slightly different pictures give one order.
             (
@@ -60,11 +60,11 @@ impl Sectors {
                 *unit,
             )
         });
-        members
+        forwarders
     }
 }
 
-/// Returns whether `origin` should prefer `collector` to the members that rank below it.
+/// Returns whether `origin` should prefer `collector` to the forwarders that rank below it.
 pub fn is_safely_linked(topology: &Topology, origin: UnitId, collector: UnitId) -> bool {
     let (origin, collector) = (origin.to_index(), collector.to_index());
     topology.is_in_range(origin, collector, SAFE_RANGE_FACTOR)
@@ -140,17 +140,17 @@ mod tests {
     }
 
     #[test]
-    fn known_members_rank_by_distance_from_the_centre_of_the_sector() {
+    fn known_forwarders_rank_by_distance_from_the_centre_of_the_sector() {
         let (sectors, topology) = create_sectors(&RING);
-        let members = [99, 7, 5, 4, 3].map(UnitId);
+        let forwarders = [99, 7, 5, 4, 3].map(UnitId);
         let rank_collectors =
-            |sector| sectors.rank_collectors(&topology, [sector, 3], members.into_iter());
+            |sector| sectors.rank_collectors(&topology, [sector, 3], forwarders.into_iter());
         assert_eq!(rank_collectors(0), [4, 5, 7, 3].map(UnitId));
         assert_eq!(rank_collectors(2), [3, 7, 4, 5].map(UnitId));
     }
 
     #[test]
-    fn members_at_nearly_equal_distances_rank_by_id() {
+    fn forwarders_at_nearly_equal_distances_rank_by_id() {
         let (sectors, topology) = create_sectors(&[[190.0, 0.0], [-110.0, 0.0], [-80.0, 0.0]]);
         let ranked = sectors.rank_collectors(&topology, [0, 1], (0..3).rev().map(UnitId));
         assert_eq!(ranked, [2, 0, 1].map(UnitId));

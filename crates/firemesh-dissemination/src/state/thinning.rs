@@ -1,6 +1,6 @@
 //! Decides how far the mesh thins when the load exceeds the channel. See `journal/thinning.md`.
 //!
-//! Units go on signing at the usual cadence, and every run reaches the units near its origin. Only one
+//! Units go on signing at the usual signing interval, and every run reaches the units near its origin. Only one
 //! run in `stride` crosses the whole mesh.
 
 use std::collections::VecDeque;
@@ -18,13 +18,13 @@ const LOSS_WEIGHT: f64 = 0.1;
 pub struct Demand {
     pub uplink_share: f64,
     /// Of one forwarder that sends every bundle.
-    pub member_share: f64,
-    pub member_count: usize,
+    pub forwarder_share: f64,
+    pub forwarder_count: usize,
 }
 
 pub struct Thinning {
     /// Of the last rounds, newest first.
-    member_counts: VecDeque<usize>,
+    forwarder_counts: VecDeque<usize>,
     mean_loss: Option<f64>,
     /// The consecutive rounds in which a lower stride has fitted.
     spare_round_count: usize,
@@ -35,7 +35,7 @@ pub struct Thinning {
 impl Default for Thinning {
     fn default() -> Self {
         Self {
-            member_counts: VecDeque::new(),
+            forwarder_counts: VecDeque::new(),
             mean_loss: None,
             spare_round_count: 0,
             proposed_stride: 1,
@@ -46,19 +46,20 @@ impl Default for Thinning {
 impl Thinning {
     /// Call it once in each round. The stride rises only if the channel `was_disturbed` lately.
     pub fn update(&mut self, demand: Demand, frame_loss: Option<f64>, was_disturbed: bool) {
-        self.member_counts.truncate(THINNING_ROUND_COUNT - 1);
-        self.member_counts.push_front(demand.member_count);
+        self.forwarder_counts.truncate(THINNING_ROUND_COUNT - 1);
+        self.forwarder_counts.push_front(demand.forwarder_count);
         let Some(frame_loss) = frame_loss else { return };
         let mean_loss = self.mean_loss.get_or_insert(frame_loss);
         *mean_loss += (frame_loss - *mean_loss) * LOSS_WEIGHT;
         // No stride helps against a jammer's surge, and the deadline must hold again when that ends.
         let loss_factor = (1.0 - NOMINAL_LOSS) / (1.0 - mean_loss.min(NOMINAL_LOSS));
-        // A start or a heal enlarges the plans for a few rounds.
-        let member_count = self.member_counts.iter().copied().min().unwrap_or(0);
-        let local_count = member_count.min(LOCAL_COPY_COUNT);
+        // A start or a heal enlarges the forwarder sets for a few rounds.
+        let forwarder_count = self.forwarder_counts.iter().copied().min().unwrap_or(0);
+        let local_count = forwarder_count.min(LOCAL_COPY_COUNT);
         let local_share =
-            loss_factor * (demand.uplink_share + local_count as f64 * demand.member_share);
-        let far_share = loss_factor * (member_count - local_count) as f64 * demand.member_share;
+            loss_factor * (demand.uplink_share + local_count as f64 * demand.forwarder_share);
+        let far_share =
+            loss_factor * (forwarder_count - local_count) as f64 * demand.forwarder_share;
         let fits = |stride: &u64| {
             let factor = if *stride < self.proposed_stride {
                 THINNING_HYSTERESIS
@@ -108,13 +109,13 @@ mod tests {
         thinning: &mut Thinning,
         round_count: usize,
         uplink_share: f64,
-        member_count: usize,
+        forwarder_count: usize,
         frame_loss: f64,
     ) -> u64 {
         let demand = Demand {
             uplink_share,
-            member_share: 0.05,
-            member_count,
+            forwarder_share: 0.05,
+            forwarder_count,
         };
         (0..round_count).for_each(|_| thinning.update(demand, Some(frame_loss), true));
         thinning.proposed_stride
@@ -122,7 +123,7 @@ mod tests {
 
     #[test]
     fn the_stride_is_the_least_that_fits_and_saves_enough() {
-        for (uplink_share, member_count, frame_loss, expected) in [
+        for (uplink_share, forwarder_count, frame_loss, expected) in [
             (0.3, 10, 0.4, 1),
             (0.3, 10, 0.9, 1),
             (0.5, 10, 0.4, 2),
@@ -136,12 +137,12 @@ mod tests {
                 &mut Thinning::default(),
                 10,
                 uplink_share,
-                member_count,
+                forwarder_count,
                 frame_loss,
             );
             assert_eq!(
                 stride, expected,
-                "{uplink_share}, {member_count}, {frame_loss}"
+                "{uplink_share}, {forwarder_count}, {frame_loss}"
             );
         }
     }
@@ -155,7 +156,7 @@ mod tests {
     }
 
     #[test]
-    fn neither_a_brief_large_plan_nor_a_prediction_alone_starts_thinning() {
+    fn neither_a_brief_large_forwarder_set_nor_a_prediction_alone_starts_thinning() {
         let mut thinning = Thinning::default();
         run_rounds(&mut thinning, 10, 0.3, 8, 0.4);
         assert_eq!(
@@ -164,8 +165,8 @@ mod tests {
         );
         let demand = Demand {
             uplink_share: 0.3,
-            member_share: 0.05,
-            member_count: 20,
+            forwarder_share: 0.05,
+            forwarder_count: 20,
         };
         thinning.update(demand, Some(0.4), false);
         assert_eq!(thinning.proposed_stride, 1);

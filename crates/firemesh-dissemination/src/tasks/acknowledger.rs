@@ -9,7 +9,7 @@ use firemesh_types::{FrameType, UnitId};
 
 use crate::context::Context;
 use crate::parameters::*;
-use crate::tasks::surveyor::Surveyor;
+use crate::tasks::link_reporter::LinkReporter;
 use crate::wire::broadcast::MAX_ACKNOWLEDGER_COUNT;
 
 const MAX_PENDING_COUNT: usize = 16;
@@ -53,24 +53,24 @@ impl Acknowledger {
     }
 }
 
-/// Returns the low bytes of the units that should acknowledge the node's next data frame. Members
+/// Returns the low bytes of the units that should acknowledge the node's next data frame. Forwarders
 /// come after other senders, because their radios are busy.
 pub fn choose_acknowledgers(
     context: &Context,
-    surveyor: &Surveyor,
+    link_reporter: &LinkReporter,
 ) -> Option<[u8; MAX_ACKNOWLEDGER_COUNT]> {
     context.load.get_acknowledgement_interval_ms()?;
     let (own_unit, round) = (context.get_own_unit(), context.get_round());
     let get_order = |unit: &UnitId| {
         let peer = context.peers.get(*unit);
         let peer = peer.filter(|peer| context.now_ms - peer.heard_ms < ROUND_MS);
-        let distance_m = context.planner.get_distance_m(own_unit, *unit);
+        let distance_m = context.selector.get_distance_m(own_unit, *unit);
         (
             peer.map_or(1, |peer| 2 * u8::from(peer.claims_duty(round))),
             distance_m.map_or(u32::MAX, |metres| metres as u32),
         )
     };
-    let mut units = surveyor.list_overheard(context);
+    let mut units = link_reporter.list_overheard(context);
     units.sort_by_cached_key(get_order);
     (!units.is_empty()).then(|| std::array::from_fn(|rank| units[rank % units.len()].0 as u8))
 }

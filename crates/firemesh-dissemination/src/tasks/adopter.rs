@@ -17,10 +17,10 @@ const MAX_OVERHEARD_COUNT: usize = 1024;
 const UNANSWERED_UPLINK_COUNT: u8 = 2;
 const FAILURE_RATE_HZ: f64 = 2.0;
 const FAILURE_BURST_COUNT: f64 = 8.0;
-/// Of the members that overhear a run, the nearest is first.
+/// Of the forwarders that overhear a run, the nearest is first.
 const METRES_PER_MS: f32 = 50.0;
 const MAX_DISTANCE_DELAY_MS: Ms = 120;
-/// The longest backoff of a node that is no member. It follows the members' turn.
+/// The longest backoff of a node that is no forwarder. It follows the forwarders' turn.
 const BACKOFF_MS: Ms = 400;
 
 pub struct Adopter {
@@ -49,8 +49,8 @@ impl Adopter {
         uplink: &Uplink,
         backup_ms: Ms,
     ) -> Option<()> {
-        let is_member = context.planner.is_on_duty(uplink.slot);
-        if !is_member && uplink.has_tags() || context.link.radio.is_overrun(context.now_ms) {
+        let is_forwarder = context.selector.is_on_duty(uplink.slot);
+        if !is_forwarder && uplink.has_tags() || context.link.radio.is_overrun(context.now_ms) {
             return None;
         }
         while (self.uplink_counts.first_key_value()).is_some_and(|((slot, _), _)| {
@@ -69,13 +69,13 @@ impl Adopter {
             return None;
         }
         let distance_m = context
-            .planner
+            .selector
             .get_distance_m(context.get_own_unit(), origin);
         let turn_ms = match distance_m {
             Some(distance_m) => ((distance_m / METRES_PER_MS) as Ms).min(MAX_DISTANCE_DELAY_MS),
             None => context.draw_backoff_ms(MAX_DISTANCE_DELAY_MS),
         };
-        let due_ms = match (is_member, is_orphan) {
+        let due_ms = match (is_forwarder, is_orphan) {
             (true, true) => context.get_repair_ms() + turn_ms,
             (true, false) => backup_ms + MAX_DISTANCE_DELAY_MS + turn_ms,
             (false, _) => backup_ms + context.draw_backoff_ms(BACKOFF_MS),
@@ -119,7 +119,7 @@ mod tests {
     use crate::testing::{SLOT, create_context, set_slot_age, sign_run};
 
     const BACKUP_AGE_MS: Ms = 300;
-    /// The turn of a member that is 1000 m from the origin.
+    /// The turn of a forwarder that is 1000 m from the origin.
     const TURN_MS: Ms = 20;
 
     /// A node with a fresh picture that overhears unit 1.
@@ -130,11 +130,11 @@ mod tests {
     }
 
     impl Listener {
-        fn new(is_member: bool) -> Self {
+        fn new(is_forwarder: bool) -> Self {
             let (mut context, identities) = create_context(SLOT);
-            context.planner.forced_round = if is_member { u64::MAX } else { 0 };
+            context.selector.forced_round = if is_forwarder { u64::MAX } else { 0 };
             for east in [0.0, 1000.0] {
-                context.planner.topology.add_unit([east, 0.0], false, true);
+                context.selector.topology.add_unit([east, 0.0], false, true);
             }
             Self {
                 context,
@@ -166,30 +166,30 @@ mod tests {
     }
 
     #[test]
-    fn a_member_adopts_an_untagged_run_once_and_in_its_turn() {
-        let mut member = Listener::new(true);
+    fn a_forwarder_adopts_an_untagged_run_once_and_in_its_turn() {
+        let mut forwarder = Listener::new(true);
         assert_eq!(
-            [0, 0, 1].map(|tag_count| member.overhear_uplink(tag_count)),
+            [0, 0, 1].map(|tag_count| forwarder.overhear_uplink(tag_count)),
             [true, false, false]
         );
-        assert_eq!(member.wait_for_adoption(true), Some(TURN_MS));
+        assert_eq!(forwarder.wait_for_adoption(true), Some(TURN_MS));
     }
 
     #[test]
     fn a_repeated_tagged_run_is_adopted_after_the_backup_even_if_a_copy_has_no_tags() {
         for tag_counts in [[1, 1, 1], [1, 0, 0]] {
-            let mut member = Listener::new(true);
+            let mut forwarder = Listener::new(true);
             assert_eq!(
-                tag_counts.map(|tag_count| member.overhear_uplink(tag_count)),
+                tag_counts.map(|tag_count| forwarder.overhear_uplink(tag_count)),
                 [false, true, false]
             );
             let expected_ms = BACKUP_AGE_MS + MAX_DISTANCE_DELAY_MS + TURN_MS;
-            assert_eq!(member.wait_for_adoption(true), Some(expected_ms));
+            assert_eq!(forwarder.wait_for_adoption(true), Some(expected_ms));
         }
     }
 
     #[test]
-    fn a_node_that_is_no_member_adopts_only_untagged_runs_and_after_the_backup() {
+    fn a_node_that_is_no_forwarder_adopts_only_untagged_runs_and_after_the_backup() {
         let mut listener = Listener::new(false);
         assert_eq!(
             [1, 1, 0].map(|tag_count| listener.overhear_uplink(tag_count)),
@@ -201,14 +201,14 @@ mod tests {
 
     #[test]
     fn a_flood_suspends_adoption() {
-        let mut member = Listener::new(true);
-        let now_ms = member.context.now_ms;
-        member
+        let mut forwarder = Listener::new(true);
+        let now_ms = forwarder.context.now_ms;
+        forwarder
             .context
             .link
             .radio
             .count_arrival(now_ms, 10_000_000, false);
-        assert!(!member.overhear_uplink(0));
+        assert!(!forwarder.overhear_uplink(0));
     }
 
     #[test]
@@ -216,15 +216,15 @@ mod tests {
         for (is_needed, failure_count, expected) in
             [(true, 1, true), (false, 0, false), (true, 100, false)]
         {
-            let mut member = Listener::new(true);
-            member
+            let mut forwarder = Listener::new(true);
+            forwarder
                 .adopter
                 .failure_budget
-                .has_balance(member.context.time.now);
-            member.adopter.count_failures(failure_count);
-            assert!(member.overhear_uplink(0));
+                .has_balance(forwarder.context.time.now);
+            forwarder.adopter.count_failures(failure_count);
+            assert!(forwarder.overhear_uplink(0));
             assert_eq!(
-                member.wait_for_adoption(is_needed).is_some(),
+                forwarder.wait_for_adoption(is_needed).is_some(),
                 expected,
                 "failure_count = {failure_count}"
             );

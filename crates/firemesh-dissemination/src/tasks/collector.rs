@@ -14,8 +14,8 @@ use firemesh_replica::ledger::Comparison;
 use firemesh_types::{KeyId, Slot, UnitId, find_percentile};
 
 use crate::context::{Context, Received, Verifier};
+use crate::forwarder_set::compute_rendezvous_hash;
 use crate::parameters::*;
-use crate::plan::compute_rendezvous_hash;
 use crate::rounds::RoundTiming;
 use crate::state::sectors::is_safely_linked;
 use crate::tasks::adopter::Adopter;
@@ -152,9 +152,9 @@ impl Collector {
             .read_bundle(certificate.clone())
             .ok_or(DropReason::Malformed)?;
         let round = context.timing.to_round(uplink.slot);
-        let is_planned = context.planner.is_planned(context.get_own_unit(), round);
+        let is_selected = context.selector.is_selected(context.get_own_unit(), round);
         if tag_index > 0 {
-            return is_planned
+            return is_selected
                 .then(|| state.add_backup(context, bundle))
                 .ok_or(DropReason::NotAddressed);
         }
@@ -163,7 +163,7 @@ impl Collector {
             state.remaining_poll_count = state.remaining_poll_count.max(1);
             return Ok(false);
         }
-        let max_backoff_ms = match is_planned {
+        let max_backoff_ms = match is_selected {
             true => 0,
             false if is_plausible_recruit(context, origin, round) => RECRUIT_BACKOFF_MS,
             // A flooder tags every neighbour.
@@ -189,7 +189,7 @@ impl Collector {
             self.slots.pop_first();
         }
         if std::mem::replace(&mut self.slot, context.time.slot) != self.slot
-            && context.planner.is_on_duty(self.slot)
+            && context.selector.is_on_duty(self.slot)
         {
             let state = self.slots.entry(self.slot).or_default();
             state.expect_origins(context);
@@ -272,7 +272,7 @@ impl Collector {
             state.quiet_poll_count = state.quiet_poll_count.saturating_add(1);
             context.is_due(state.poll_ms);
             // A recruit pays for its polls, unless several origins have chosen it.
-            if (context.planner).is_planned(context.get_own_unit(), context.timing.to_round(slot))
+            if (context.selector).is_selected(context.get_own_unit(), context.timing.to_round(slot))
                 || !is_small
                 || context.try_spend_share(
                     &mut self.poll_budget,
@@ -297,7 +297,7 @@ impl Collector {
         self.adopter
             .count_failures(verdicts.iter().filter(|verdict| verdict.is_err()).count());
         let mut groups: BTreeMap<_, Vec<VerifiedBundle>> = BTreeMap::new();
-        let mut rivals = Vec::new();
+        let mut conflicting = Vec::new();
         for single in verdicts.into_iter().flatten() {
             let certificate = &single.runs()[0].certificate;
             // A key that some nodes may lack would keep them from verifying the others.
@@ -318,13 +318,16 @@ impl Collector {
                 continue;
             }
             match is_repeated
-                || context.replica.ledger.compare_run(&single.runs()[0]) == Comparison::Rival
+                || context.replica.ledger.compare_run(&single.runs()[0]) == Comparison::Conflicting
             {
-                true => rivals.push(single),
+                true => conflicting.push(single),
                 false => group.push(single),
             }
         }
-        let parts = groups.values().map(Vec::as_slice).chain(rivals.chunks(1));
+        let parts = groups
+            .values()
+            .map(Vec::as_slice)
+            .chain(conflicting.chunks(1));
         for singles in parts.filter(|singles| !singles.is_empty()) {
             publish_bundles(context, accept_bundle, singles);
         }
@@ -335,7 +338,7 @@ impl SlotState {
     /// Call it at the start of the slot. Without it, an origin whose every uplink is lost gets no poll.
     fn expect_origins(&mut self, context: &Context) {
         let (slot, own_unit) = (context.time.slot, context.get_own_unit());
-        let (ranked, topology) = (context.rank_collectors(slot), &context.planner.topology);
+        let (ranked, topology) = (context.rank_collectors(slot), &context.selector.topology);
         let is_expected = |unit: &UnitId| {
             let mut collectors = ranked.iter();
             *unit != own_unit
@@ -344,7 +347,7 @@ impl SlotState {
                 && self.seen.iter().all(|(other, _)| other != unit)
         };
         let heads = context.replica.ledger.iter_heads();
-        let due = heads.filter(|head| head.slot + context.load.cadence == slot);
+        let due = heads.filter(|head| head.slot + context.load.signing_interval == slot);
         self.expected = due.map(|head| head.key.unit).filter(is_expected).collect();
         self.poll_ms = context.now_ms + context.load.get_uplink_window_ms() / 2;
     }
@@ -402,7 +405,8 @@ impl SlotState {
                 && self.seen.iter().all(|(_, id)| *id != bundle.id())
                 && (is_loss_likely
                     || version_count > 1
-                    || context.replica.ledger.compare_run(&bundle.runs()[0]) == Comparison::Rival)
+                    || context.replica.ledger.compare_run(&bundle.runs()[0])
+                        == Comparison::Conflicting)
         };
         due.map(|(bundle, _)| bundle).filter(is_lost).collect()
     }
@@ -474,14 +478,17 @@ fn is_needed(context: &Context, single: &Bundle) -> bool {
     match context.replica.ledger.compare_run(run) {
         Comparison::Known => false,
         Comparison::New => directory.is_current(key),
-        Comparison::Rival => directory.get_proof(key).is_none(),
+        Comparison::Conflicting => directory.get_proof(key).is_none(),
     }
 }
 
 /// An honest origin recruits the neighbours that are first by rendezvous hash. A rogue that tags
 /// any others does not make them send digests.
 fn is_plausible_recruit(context: &Context, origin: UnitId, round: u64) -> bool {
-    let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
+    let (topology, own_index) = (
+        &context.selector.topology,
+        context.get_own_unit().to_index(),
+    );
     // An origin's false position must not make every node plausible.
     let centre = if topology.is_linked(origin.to_index(), own_index) {
         origin.to_index()
@@ -526,7 +533,7 @@ fn publish_bundles(
                 member_count = singles.len(), units = ?Vec::from_iter(bundle.runs().iter().map(|run| run.certificate.key.unit.0)),
                 length = item.bytes.len(),
                 age_ms = context.get_slot_age_ms(bundle.slot()),
-                is_on_duty = context.planner.is_on_duty(bundle.slot()),
+                is_on_duty = context.selector.is_on_duty(bundle.slot()),
                 "bundle made"
             );
             // The origins may have no other source of bundles.

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::parameters::*;
 use crate::state::outbox::Outgoing;
 
-/// Of the channel, for all members.
+/// Of the channel, for all forwarders.
 const SHARE: f64 = 0.1;
 const BURST_S: f64 = 0.6;
 /// The price with a full budget on an idle channel and on a scarce one, and with an empty budget.
@@ -40,7 +40,7 @@ impl EarlyCopies {
         if context.link.radio.has_sensor() || is_hopeless {
             return;
         }
-        let rate = SHARE * context.load.get_bytes_per_s() / context.load.plan_size;
+        let rate = SHARE * context.load.get_bytes_per_s() / context.load.forwarder_set_size;
         self.budget.set_rate(rate, rate * BURST_S);
         if !self.budget.has_balance(context.time.now) {
             return;

@@ -1,6 +1,6 @@
-//! Replaces a silent member that no other round's plan stands in for, as a repeater in a large fleet.
+//! Replaces a silent forwarder that no other round's set stands in for, as a repeater in a large fleet.
 //!
-//! Such a member sends several frames in each slot, so its silence shows a failure long before its runs are missed.
+//! Such a forwarder sends several frames in each slot, so its silence shows a failure long before its runs are missed.
 
 use firemesh_types::UnitId;
 
@@ -10,7 +10,7 @@ use crate::state::peers::Peer;
 
 #[derive(Default)]
 pub struct Failover {
-    /// The round, and the members that its plans have been completed without.
+    /// The round, and the forwarders that its forwarder sets have been completed without.
     replaced: (u64, Vec<UnitId>),
 }
 
@@ -19,7 +19,7 @@ impl Failover {
         let failed = context
             .peers
             .iter()
-            .filter(|peer| has_member_failed(context, peer));
+            .filter(|peer| has_forwarder_failed(context, peer));
         let failed = Vec::from_iter(failed.map(|peer| (peer.unit, peer.heard_ms)));
         let Some(failure_ms) = failed.iter().map(|(_, heard_ms)| *heard_ms).min() else {
             return;
@@ -32,16 +32,16 @@ impl Failover {
         if replaced == self.replaced {
             return;
         }
-        tracing::debug!(units = ?replaced.1, silence_ms = context.now_ms - failure_ms, "members failed");
+        tracing::debug!(units = ?replaced.1, silence_ms = context.now_ms - failure_ms, "forwarders failed");
         for round in round.saturating_sub(1)..=round + 1 {
-            (context.planner).replace_members(round, &replaced.1, std::iter::empty());
+            (context.selector).replace_forwarders(round, &replaced.1, std::iter::empty());
         }
         self.replaced = replaced;
         let missed = context.store.iter_live().filter(|(item, live)| {
             !live.is_pushed
                 && !live.units.is_empty()
                 && item.received_ms > failure_ms - UNSENT_BUNDLE_MS
-                && context.planner.is_on_duty(live.slot)
+                && context.selector.is_on_duty(live.slot)
         });
         for id in Vec::from_iter(missed.map(|(item, _)| item.id)) {
             context.push_item(id, false);
@@ -49,21 +49,21 @@ impl Failover {
     }
 }
 
-/// Returns whether `peer` is a long-range member of consecutive rounds, and silent while other units are heard.
-pub fn has_member_failed(context: &Context, peer: &Peer) -> bool {
-    let (planner, round) = (&context.planner, context.get_round());
+/// Returns whether `peer` is a long-range forwarder of consecutive rounds, and silent while other units are heard.
+pub fn has_forwarder_failed(context: &Context, peer: &Peer) -> bool {
+    let (selector, round) = (&context.selector, context.get_round());
     let silence_ms = context.overheard_ms - peer.heard_ms.max(context.silence_end_ms);
     let congested_ms = CONGESTED_SILENCE_MS * (context.load.get_peak_congestion() - 1.0);
-    let timeout_ms = MEMBER_SILENCE_MS
-        + MEMBER_SILENCE_DELAY_COUNT * context.get_queue_delay_ms()
+    let timeout_ms = FORWARDER_SILENCE_MS
+        + FORWARDER_SILENCE_DELAY_COUNT * context.get_queue_delay_ms()
         + congested_ms.clamp(0.0, MAX_CONGESTED_SILENCE_MS) as Ms;
     silence_ms > timeout_ms
         && peer.was_on_duty()
         && peer.has_working_link()
-        && planner.topology.drones.contains(peer.unit.to_index())
-        && planner.is_member(peer.unit, round)
+        && selector.topology.drones.contains(peer.unit.to_index())
+        && selector.is_forwarder(peer.unit, round)
         && context.peers.frame_loss <= Some(MAX_REPLACEMENT_LOSS)
-        && planner.topology.has_repeater_plan()
+        && selector.topology.prefers_repeaters()
 }
 
 #[cfg(test)]
@@ -73,14 +73,14 @@ mod tests {
     use crate::testing::{ITEM_ID, SLOT, create_context, set_slot_age};
     use crate::wire::broadcast::Broadcast;
 
-    const MEMBER: UnitId = UnitId(1);
+    const FORWARDER: UnitId = UnitId(1);
 
     /// Returns a repeater that alone can replace `MEMBER`, which was last heard at the start of `SLOT`. It holds a bundle.
     fn create_standby() -> Context {
         let (mut context, _) = create_context(SLOT);
         let (now_ms, round) = (context.now_ms, context.get_round());
-        (context.planner).advance(SLOT, &context.replica.directory, [0; 2], false);
-        let topology = &mut context.planner.topology;
+        (context.selector).advance(SLOT, &context.replica.directory, [0; 2], false);
+        let topology = &mut context.selector.topology;
         *topology = Default::default();
         topology.ranges_m = [1500.0, 6000.0, 15_000.0];
         for east in [1000.0, 0.0, 9000.0, 10_000.0] {
@@ -88,14 +88,14 @@ mod tests {
         }
         (0..500).for_each(|_| topology.add_unit([0.0, 100.0], false, true));
         context
-            .planner
-            .replace_members(round, &[], [MEMBER].into_iter());
+            .selector
+            .replace_forwarders(round, &[], [FORWARDER].into_iter());
         let broadcast = Broadcast {
             duty_mask: 0b11,
             ..Broadcast::default()
         };
         for sequence in 0..4 {
-            (context.peers).observe_broadcast(now_ms, MEMBER, sequence, &broadcast, round);
+            (context.peers).observe_broadcast(now_ms, FORWARDER, sequence, &broadcast, round);
         }
         context.store.insert(now_ms, ITEM_ID, &[0; 100].into());
         context.store.get_mut(ITEM_ID).unwrap().live = Some(LiveItem {
@@ -109,7 +109,7 @@ mod tests {
     }
 
     #[test]
-    fn a_standby_sends_the_missed_bundles_once_the_member_alone_is_silent() {
+    fn a_standby_sends_the_missed_bundles_once_the_forwarder_alone_is_silent() {
         // The silence, and when a blackout within it ended.
         for (silence_ms, blackout_end_ms, expected) in
             [(500, 0, false), (700, 0, true), (700, 500, false)]

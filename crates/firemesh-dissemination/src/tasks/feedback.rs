@@ -10,9 +10,10 @@ use crate::context::Context;
 use crate::parameters::*;
 use crate::wire::broadcast::Broadcast;
 
-/// The time from a frame to the next probe on a calm channel. It grows after every third probe.
+/// The time from a frame to the next probe on an uncongested channel. It grows after every third probe.
 const PROBE_INTERVAL_MS: Ms = 45;
-/// A member waits this long for a frame that can take a receipt, and up to the spread more. Other nodes wait two spreads longer.
+/// A forwarder waits this long for a frame that can take a receipt, and up to the spread more. Other
+/// nodes wait two spreads longer.
 const RECEIPT_HOLD_MS: Ms = 12;
 const RECEIPT_SPREAD_MS: Ms = 25;
 /// The most that the latency adds to the spread. A longer one would outlast the sender's timeout.
@@ -31,7 +32,8 @@ impl Feedback {
         // Past capacity, the frames that are sent anyway must suffice.
         if context.link.radio.has_sensor()
             || !context.is_advertising()
-            || context.load.is_past_capacity && context.load.plan_size > MAX_BUDGET_PLAN_SIZE
+            || context.load.is_past_capacity
+                && context.load.forwarder_set_size > MAX_BUDGET_FORWARDER_COUNT
         {
             return false;
         }
@@ -44,7 +46,7 @@ impl Feedback {
                 + ((interval_ms * (1 + Ms::from(self.probe_count) / 3)) as f64
                     / context.repair_clock.get_rate().sqrt()) as Ms
         });
-        let (own_unit, is_member) = (context.get_own_unit(), context.is_member());
+        let (own_unit, is_forwarder) = (context.get_own_unit(), context.is_forwarder());
         let get_answer_ms = |(sender, asked_ms): (UnitId, Ms)| {
             // Neighbours answer in a random order, so that the first suppresses the others.
             let spread_ms = RECEIPT_SPREAD_MS
@@ -55,7 +57,10 @@ impl Feedback {
             (asked_ms > context.now_ms - get_receipt_life_ms(context)
                 && !context.peers.is_suspect(sender))
             .then_some(
-                asked_ms + RECEIPT_HOLD_MS + backoff_ms + if is_member { 0 } else { 2 * spread_ms },
+                asked_ms
+                    + RECEIPT_HOLD_MS
+                    + backoff_ms
+                    + if is_forwarder { 0 } else { 2 * spread_ms },
             )
         };
         let answer_ms = radio
@@ -136,9 +141,9 @@ mod tests {
 
     const PEER: UnitId = UnitId(1);
 
-    fn create_member() -> Context {
+    fn create_forwarder() -> Context {
         let (mut context, _) = create_context(SLOT);
-        context.planner.forced_round = u64::MAX;
+        context.selector.forced_round = u64::MAX;
         context.load.is_past_capacity = false;
         context
     }
@@ -160,7 +165,7 @@ mod tests {
 
     #[test]
     fn the_probe_interval_grows_after_every_third_probe_until_the_next_data_frame() {
-        let (mut feedback, mut context) = (Feedback::default(), create_member());
+        let (mut feedback, mut context) = (Feedback::default(), create_forwarder());
         send_data(&mut context, 0);
         for (has_data, factor) in [(false, 1), (false, 1), (false, 2), (true, 1)] {
             feedback.count_frame(has_data);
@@ -173,7 +178,7 @@ mod tests {
 
     #[test]
     fn a_node_with_a_sensor_sends_no_frame_for_receipts_alone() {
-        let mut context = create_member();
+        let mut context = create_forwarder();
         context
             .link
             .radio
@@ -186,7 +191,7 @@ mod tests {
     #[test]
     fn a_probe_or_a_data_frame_makes_a_receipt_due_until_a_frame_takes_it() {
         for (is_probe, item_count) in [(true, 0), (false, 1), (false, 0)] {
-            let (feedback, mut context) = (Feedback::default(), create_member());
+            let (feedback, mut context) = (Feedback::default(), create_forwarder());
             let broadcast = Broadcast {
                 is_probe,
                 items: vec![&[0]; item_count],
@@ -205,7 +210,7 @@ mod tests {
 
     #[test]
     fn only_a_receipt_for_this_node_confirms_its_frame() {
-        let mut context = create_member();
+        let mut context = create_forwarder();
         send_data(&mut context, 5);
         for (unit, is_own) in [(UnitId(2), false), (context.get_own_unit(), true)] {
             let broadcast = Broadcast {

@@ -25,7 +25,7 @@ pub fn limit_scope(context: &mut Context, id: ItemId) -> bool {
 
 /// Returns whether a unit near one of `origins` has had no copy, and this node is on its path.
 fn has_near_listener(context: &Context, id: ItemId, origins: &[UnitId]) -> bool {
-    let (topology, own_unit) = (&context.planner.topology, context.get_own_unit());
+    let (topology, own_unit) = (&context.selector.topology, context.get_own_unit());
     let mut uncovered = topology.known.clone();
     let copies = context
         .store
@@ -59,8 +59,8 @@ mod tests {
     fn is_kept(is_global: bool, origin_m: f32, copy_senders: &[u16]) -> bool {
         let (mut context, _) = create_context(SLOT);
         context.set_stride(2);
-        context.planner.forced_round = u64::MAX;
-        let topology = &mut context.planner.topology;
+        context.selector.forced_round = u64::MAX;
+        let topology = &mut context.selector.topology;
         topology.ranges_m = [1000.0; 3];
         for east in [0.0, 900.0, origin_m, 1500.0] {
             topology.add_unit([east, 0.0], false, true);

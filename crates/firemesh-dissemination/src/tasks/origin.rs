@@ -11,14 +11,14 @@ use firemesh_types::{FrameType, Slot, UnitId};
 use rand::Rng;
 
 use crate::context::{Context, Received, to_own_item};
+use crate::forwarder_set::compute_rendezvous_hash;
 use crate::parameters::*;
-use crate::plan::compute_rendezvous_hash;
 use crate::rounds::RoundTiming;
 use crate::state::peers::Peer;
 use crate::state::sectors::is_safely_linked;
 use crate::tasks::collector::Collector;
-use crate::tasks::failover::has_member_failed;
-use crate::tasks::surveyor::Surveyor;
+use crate::tasks::failover::has_forwarder_failed;
+use crate::tasks::link_reporter::LinkReporter;
 use crate::wire::broadcast::Broadcast;
 use crate::wire::uplink::Uplink;
 
@@ -105,7 +105,12 @@ impl Origin {
         })
     }
 
-    pub fn poll(&mut self, context: &mut Context, collector: &mut Collector, surveyor: &Surveyor) {
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        collector: &mut Collector,
+        link_reporter: &LinkReporter,
+    ) {
         self.sign_run(context, collector);
         let Some(run) = self.run.as_mut().filter(|run| run.step != Step::Done) else {
             return;
@@ -158,13 +163,13 @@ impl Origin {
             let is_stale = |unit| {
                 let timeout_ms = match context.peers.get(unit) {
                     Some(_) => STALE_PEER_MS,
-                    None => context.load.cadence as Ms * context.timing.slot_ms,
+                    None => context.load.signing_interval as Ms * context.timing.slot_ms,
                 };
                 run.failed_collector.is_some()
                     && !context.is_congested()
-                    && context.now_ms - surveyor.get_current_frame_ms(unit) > timeout_ms
+                    && context.now_ms - link_reporter.get_current_frame_ms(unit) > timeout_ms
             };
-            choose_collector(context, surveyor, slot, |unit| {
+            choose_collector(context, link_reporter, slot, |unit| {
                 run.failed_collector == Some(unit)
                     || is_stale(unit)
                     || count_failures(unit) >= MAX_FAILURE_COUNT
@@ -261,7 +266,7 @@ impl Origin {
         }
     }
 
-    /// A liar acknowledges runs and drops them, and in a small mesh it can be in every plan.
+    /// A liar acknowledges runs and drops them, and in a small mesh it can be in every forwarder set.
     fn count_failures(&mut self, context: &Context) {
         self.failures
             .retain(|(_, expiry_ms)| context.now_ms < *expiry_ms);
@@ -287,7 +292,7 @@ impl Origin {
 
     fn sign_run(&mut self, context: &mut Context, collector: &mut Collector) {
         let segment = context.replica.own_log.get_segment();
-        let (Some(head), cadence) = (segment.last(), context.load.cadence) else {
+        let (Some(head), signing_interval) = (segment.last(), context.load.signing_interval) else {
             return;
         };
         let slot = head.slot();
@@ -295,9 +300,9 @@ impl Origin {
             return;
         }
         // A change of sector may lengthen a run only while that leaves time for repeats.
-        let max_length = cadence.max(context.timing.get_max_cadence() - 1);
+        let max_length = signing_interval.max(context.timing.get_max_signing_interval() - 1);
         let is_due = segment.len() as u64 >= max_length
-            || slot % cadence == context.sectors.find_sector(context.get_own_unit(), context.load.get_sector_count())
+            || slot % signing_interval == context.sectors.find_sector(context.get_own_unit(), context.load.get_sector_count())
             // The first run of a segment does not wait, because the unit has been silent.
             || head.starts_segment() && context.peers.iter().next().is_some();
         if !is_due {
@@ -325,9 +330,9 @@ impl Origin {
                 .extend(run.collector.map(|unit| (run.bundle.slot(), unit)));
         }
         self.count_failures(context);
-        // A member collects its own run, unless nobody has taken its last bundle. Under overload
+        // A forwarder collects its own run, unless nobody has taken its last bundle. Under overload
         // the bundles of a crew yield, so its neighbours need its uplink.
-        let is_own_collector = context.planner.is_on_duty(slot)
+        let is_own_collector = context.selector.is_on_duty(slot)
             && (context.is_drone()
                 || context.load.get_peak_congestion() <= 1.0 && context.is_picture_fresh())
             && context.now_ms - context.peers.heard_ms < COLLECTOR_TIMEOUT_MS
@@ -364,11 +369,12 @@ impl Origin {
     }
 }
 
-/// Returns whether the sector's origins choose no neighbour before this member. Otherwise its run would need a bundle of its own.
+/// Returns whether the sector's origins choose no neighbour before this forwarder. Otherwise its run
+/// would need a bundle of its own.
 fn is_first_collector(context: &Context, slot: Slot) -> bool {
     let own_unit = context.get_own_unit();
     let is_neighbour = |unit: UnitId| {
-        is_safely_linked(&context.planner.topology, own_unit, unit)
+        is_safely_linked(&context.selector.topology, own_unit, unit)
             && context.peers.get(unit).is_some()
     };
     let mut earlier = context
@@ -385,7 +391,7 @@ impl OwnRun {
         let backup = (self.collector).and_then(|unit| choose_backup(context, slot, unit));
         let backup_key = key.and(backup).and_then(|unit| context.get_send_key(unit));
         let radio = &context.link.radio;
-        // Without a collector, the frame is for any member that overhears it.
+        // Without a collector, the frame is for any forwarder that overhears it.
         let frame = Uplink::encode(
             &self.bundle,
             radio.is_flooded(context.now_ms)
@@ -451,7 +457,7 @@ impl OwnRun {
         };
         let peer = self.collector.and_then(|unit| context.peers.get(unit));
         if (self.timeout_count >= max_count
-            || peer.is_some_and(|peer| has_member_failed(context, peer)))
+            || peer.is_some_and(|peer| has_forwarder_failed(context, peer)))
             && context.now_ms - self.chosen_ms
                 > 3 * context.peers.get_latency_ms() + UPLINK_TIMEOUT_MS
         {
@@ -545,68 +551,72 @@ fn is_bundled(context: &Context, bundle: &VerifiedBundle) -> bool {
 
 /// Returns the nearest other forwarder in reach, which bundles the run if `collector` does not.
 fn choose_backup(context: &Context, slot: Slot, collector: UnitId) -> Option<UnitId> {
-    let (round, own_unit, planner) = (
+    let (round, own_unit, selector) = (
         context.timing.to_round(slot),
         context.get_own_unit(),
-        &context.planner,
+        &context.selector,
     );
-    (planner
-        .iter_members(round + 1)
-        .chain(planner.iter_standbys(round))
-        .chain(planner.iter_members(round)))
+    (selector
+        .iter_forwarders(round + 1)
+        .chain(selector.iter_standbys(round))
+        .chain(selector.iter_forwarders(round)))
     .filter(|unit| ![collector, own_unit].contains(unit) && !context.is_distrusted(*unit))
     .min_by_key(|unit| {
         (
-            !planner
+            !selector
                 .topology
                 .is_linked(own_unit.to_index(), unit.to_index()),
-            planner
+            selector
                 .get_distance_m(own_unit, *unit)
                 .map(|metres| metres as u32),
         )
     })
 }
 
-/// Returns the member of the slot's round that ranks first for the sector. Without one it returns a member of an adjacent
-/// round, or else a neighbour by rendezvous hash.
+/// Returns the forwarder of the slot's round that ranks first for the sector. Without one it returns a
+/// forwarder of an adjacent round, or else a neighbour by rendezvous hash.
 fn choose_collector(
     context: &Context,
-    surveyor: &Surveyor,
+    link_reporter: &LinkReporter,
     slot: Slot,
     has_failed: impl Fn(UnitId) -> bool,
 ) -> Option<UnitId> {
-    let (round, own_unit, planner) = (
+    let (round, own_unit, selector) = (
         context.timing.to_round(slot),
         context.get_own_unit(),
-        &context.planner,
+        &context.selector,
     );
     let is_crew = |unit| !context.replica.directory.is_long_range(unit);
     let is_heard = |peer: &&Peer| {
-        context.now_ms - peer.heard_ms < COLLECTOR_TIMEOUT_MS && !has_member_failed(context, peer)
+        context.now_ms - peer.heard_ms < COLLECTOR_TIMEOUT_MS
+            && !has_forwarder_failed(context, peer)
     };
-    // A claim that the node's own plan does not share ranks below one that it does.
+    // A claim that the node's own forwarder set does not share ranks below one that it does.
     let claimed = context.peers.iter().filter(is_heard).filter_map(|peer| {
-        let is_planned = planner.is_planned(peer.unit, round);
+        let is_selected = selector.is_selected(peer.unit, round);
         let is_standby =
             || peer.claims_duty(round + 1) || peer.claims_duty(round.saturating_sub(1));
-        let evidence = match (peer.claims_duty(round), planner.is_member(peer.unit, round)) {
+        let evidence = match (
+            peer.claims_duty(round),
+            selector.is_forwarder(peer.unit, round),
+        ) {
             _ if context.is_out_of_reach(peer.unit) => return None,
             _ if peer.is_suspect() => 7,
-            // One drone replaces many crews, and a full channel cannot wait for the plan to say so.
+            // One drone replaces many crews, and a full channel cannot wait for the forwarder set to say so.
             (true, _) if is_crew(peer.unit) => 4,
             (true, true) => 0,
-            (true, false) if is_planned => 1,
+            (true, false) if is_selected => 1,
             (true, false) => 3,
-            _ if is_standby() => 4 + u8::from(!is_planned),
+            _ if is_standby() => 4 + u8::from(!is_selected),
             _ => return None,
         };
         Some((evidence, peer.unit))
     });
-    // A member's claim may have been lost, or shut out by a flood.
-    let unheard = planner.iter_members(round).filter(|unit| {
+    // A forwarder's claim may have been lost, or shut out by a flood.
+    let unheard = selector.iter_forwarders(round).filter(|unit| {
         context.peers.get(*unit).filter(is_heard).is_none()
-            && context.now_ms - surveyor.get_current_frame_ms(*unit) < LIVE_MS
-            && planner
+            && context.now_ms - link_reporter.get_current_frame_ms(*unit) < LIVE_MS
+            && selector
                 .topology
                 .is_linked(own_unit.to_index(), unit.to_index())
     });
@@ -624,24 +634,24 @@ fn choose_collector(
     let best = candidates
         .filter(|(_, unit)| !has_failed(*unit) && context.is_credible(*unit))
         .min_by_key(|&(evidence, unit)| {
-            let distance_m = planner
+            let distance_m = selector
                 .get_distance_m(own_unit, unit)
                 .map_or(u32::MAX, |metres| metres as u32);
             (
                 evidence,
-                !planner
+                !selector
                     .topology
                     .is_in_range(own_unit.to_index(), unit.to_index(), 1.2),
                 is_crew(unit),
                 (ranked.iter().position(|other| *other == unit))
-                    .filter(|_| is_safely_linked(&planner.topology, own_unit, unit))
+                    .filter(|_| is_safely_linked(&selector.topology, own_unit, unit))
                     .unwrap_or(usize::MAX),
                 distance_m,
                 unit,
             )
         });
     best.map(|(_, unit)| unit).or_else(|| {
-        let recruits = surveyor.list_overheard(context).into_iter();
+        let recruits = link_reporter.list_overheard(context).into_iter();
         recruits.min_by_key(|unit| {
             (
                 has_failed(*unit),

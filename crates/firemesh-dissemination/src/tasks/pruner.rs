@@ -1,4 +1,4 @@
-//! While plans disagree there are more forwarders than needed, and they fill the channel. A forwarder
+//! While forwarder sets disagree there are more forwarders than needed, and they fill the channel. A forwarder
 //! then drops a queued bundle that others have already sent to all of its listeners.
 //!
 //! A rogue can aim its copy at the forwarder alone. The listeners then pull the bundle, as behind a censor.
@@ -14,15 +14,15 @@ pub fn prune_item(context: &mut Context, id: ItemId) {
     if context.repair_clock.get_rate() >= 1.0 || !context.outbox.is_queued(id) {
         return;
     }
-    let (topology, round) = (&context.planner.topology, context.get_round());
+    let (topology, round) = (&context.selector.topology, context.get_round());
     let mut listeners = topology.find_neighbours(context.get_own_unit().to_index());
     let Some(item) = context.store.get(id).filter(|_| !listeners.is_clear()) else {
         return;
     };
     // A long-range unit hears many forwarders, so it needs this one only as a link between them.
     listeners.difference_with(&topology.drones);
-    let members = context.peers.iter().filter(|peer| peer.claims_duty(round));
-    listeners.extend(members.map(|peer| peer.unit.to_index()));
+    let forwarders = context.peers.iter().filter(|peer| peer.claims_duty(round));
+    listeners.extend(forwarders.map(|peer| peer.unit.to_index()));
     listeners.remove(context.get_own_unit().to_index());
     for (sender, _) in item
         .copies
@@ -48,7 +48,7 @@ mod tests {
     /// Returns a congested forwarder with a queued item. Its neighbours are 1 and 2 in the east, and 3 and 4 in the west.
     fn create_forwarder() -> Context {
         let (mut context, _) = create_context(SLOT);
-        let topology = &mut context.planner.topology;
+        let topology = &mut context.selector.topology;
         topology.ranges_m = [1000.0; 3];
         for east in [0.0, 600.0, 900.0, -600.0, -900.0] {
             topology.add_unit([east, 0.0], false, true);
@@ -89,12 +89,12 @@ mod tests {
     }
 
     #[test]
-    fn no_item_is_dropped_on_a_calm_channel_or_without_an_own_position() {
+    fn no_item_is_dropped_on_an_uncongested_channel_or_without_an_own_position() {
         let mut context = create_forwarder();
         context.repair_clock.set_queue_delay(context.now_ms, 0, 10);
         assert!(!receive_copies(&mut context, &[1, 3]));
         let mut context = create_forwarder();
-        context.planner.topology.known.remove(0);
+        context.selector.topology.known.remove(0);
         assert!(!receive_copies(&mut context, &[1, 3]));
     }
 
@@ -109,7 +109,7 @@ mod tests {
     fn a_drone_counts_as_a_listener_only_if_it_claims_duty() {
         for claims_duty in [false, true] {
             let mut context = create_forwarder();
-            context.planner.topology.drones.insert_range(3..5);
+            context.selector.topology.drones.insert_range(3..5);
             let broadcast = Broadcast {
                 duty_mask: u8::from(claims_duty) << 1,
                 ..Broadcast::default()

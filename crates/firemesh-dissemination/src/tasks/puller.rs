@@ -28,7 +28,7 @@ const REQUEST_BYTES: usize = 16;
 
 pub struct Puller {
     missing: Vec<Missing>,
-    /// The repair clock, but at the full rate for a member, and for a node without one. Those are few,
+    /// The repair clock, but at the full rate for a forwarder, and for a node without one. Those are few,
     /// and no push reaches them or their listeners. With the monotonic and the repair clock's time at its last step.
     time_ms: Ms,
     stepped_ms: [Ms; 2],
@@ -79,7 +79,7 @@ impl Missing {
         self.offers.retain(|offer| is_kept(offer));
     }
 
-    /// Returns whether the item may not exist: reliable planned senders are heard, and none lists it.
+    /// Returns whether the item may not exist: reliable selected senders are heard, and none lists it.
     fn is_doubtful(&self, context: &Context) -> bool {
         let is_reliable = |peer: &Peer| context.is_reliable(peer);
         let mut holders = (self.offers.iter()).filter_map(|offer| context.peers.get(offer.holder));
@@ -106,9 +106,9 @@ impl Default for Puller {
 
 impl Puller {
     fn advance_time(&mut self, context: &Context) {
-        let is_slowed = match context.is_member() {
+        let is_slowed = match context.is_forwarder() {
             true => !context.is_drone() && context.has_drones,
-            false => has_member(context) && !context.has_independent_loss(),
+            false => has_forwarder(context) && !context.has_independent_loss(),
         };
         let (times_ms, index) = (
             [context.now_ms, context.get_repair_ms()],
@@ -170,7 +170,7 @@ impl Puller {
             return;
         }
         // So is what it has missed before a heal.
-        let candidates = &context.planner.topology.candidates;
+        let candidates = &context.selector.topology.candidates;
         match context.get_heal_age_ms() {
             None => self.outdated_ids.clear(),
             Some(_) if candidates.contains(holder.to_index()) => {}
@@ -259,7 +259,7 @@ impl Puller {
         let is_covered = |missing: &Missing| {
             ids.contains(&missing.id) && missing.deferral_count < max_deferral_count
         };
-        let total_limit = if context.is_member() {
+        let total_limit = if context.is_forwarder() {
             1
         } else {
             MAX_DEFERRAL_COUNT
@@ -308,7 +308,7 @@ impl Puller {
             self.is_due(context, self.retry_ms);
             return;
         };
-        // A member's listeners wait for it, and it has few rivals.
+        // A forwarder's listeners wait for it, and it has few competitors.
         // Where losses are independent, a listener that has asked in vain is alone, and short of time.
         let is_finished = |offer: &Offer| offer.holder == holder && now_ms >= offer.finished_ms;
         let is_independent = context.peers.get_unsensed_loss() > INDEPENDENT_LOSS
@@ -332,7 +332,7 @@ impl Puller {
         }) && !context.link.radio.is_overrun(now_ms)
             && context.load.get_pressure() < 0.7;
         let is_urgent = is_repeated && is_independent;
-        if self.scheduled.take().is_none() && !context.is_member() && !is_urgent && !is_alone {
+        if self.scheduled.take().is_none() && !context.is_forwarder() && !is_urgent && !is_alone {
             // Where losses are independent, few others ask for the same.
             let max_backoff_ms = (BACKOFF_MS as f64
                 * (1.0 - INDEPENDENT_BACKOFF_FACTOR * context.peers.get_unsensed_loss()))
@@ -367,7 +367,7 @@ impl Puller {
         // A request to any other holder makes one more forwarder, and so has the smaller budget.
         let has_room = context.load.congestion < MAX_LONE_REPAIR_CONGESTION;
         let is_repair = is_urgent && has_room
-            || !has_member(context)
+            || !has_forwarder(context)
                 && !context.has_independent_loss()
                 && context.replica.directory.is_long_range(holder)
                 && context
@@ -378,7 +378,7 @@ impl Puller {
                 && has_room
                 && !context.peers.is_suspect(holder)
                 && self.missing.iter().any(is_pushed)
-            || (context.planner.topology.drones.contains(holder.to_index())
+            || (context.selector.topology.drones.contains(holder.to_index())
                 || context.is_picture_fresh())
                 && context.peers.get(holder).is_some_and(|peer| {
                     peer.claims_duty(context.get_round())
@@ -445,11 +445,11 @@ impl Puller {
         let round = context.get_round();
         let is_on_duty =
             |peer: &Peer| peer.claims_duty(round) || peer.claims_duty(round.saturating_sub(1));
-        let has_member = has_member(context);
-        let (hold_ms, is_idle) = match context.is_member() {
-            true => (MEMBER_HOLD_MS, true),
+        let has_forwarder = has_forwarder(context);
+        let (hold_ms, is_idle) = match context.is_forwarder() {
+            true => (FORWARDER_HOLD_MS, true),
             false => (
-                if has_member {
+                if has_forwarder {
                     COVERED_HOLD_MS
                 } else {
                     LISTENER_HOLD_MS
@@ -461,9 +461,9 @@ impl Puller {
         let mut choices = Vec::new();
 
         // If a doubtful item exists, all neighbours lack it, and one answer serves them.
-        let is_prober = context.is_member()
+        let is_prober = context.is_forwarder()
             || mix_pair(round, u64::from_le_bytes(context.id_salt))
-                % (context.planner.neighbour_count.max(1) as u64)
+                % (context.selector.neighbour_count.max(1) as u64)
                 < PROBER_COUNT;
         for missing in &self.missing {
             let is_doubtful = missing.is_doubtful(context);
@@ -472,8 +472,8 @@ impl Puller {
                 is_notice_id(missing.id) && now_ms - context.published_ms > SEARCH_TIMEOUT_MS;
             if !is_prober && (is_doubtful || is_optional)
                 || is_optional
-                    && !context.is_member()
-                    && has_member
+                    && !context.is_forwarder()
+                    && has_forwarder
                     && context.load.idle_share == 0.0
             {
                 continue;
@@ -488,13 +488,13 @@ impl Puller {
                 - missing.listed_ms
                 - delay_ms
                 - repair_ms
-                - if has_member && !context.is_member() {
+                - if has_forwarder && !context.is_forwarder() {
                     context.load.get_backlog_ms()
                 } else {
                     0
                 };
             let wait_ms = (wait_ms as f64
-                * (1.0 + CALM_HOLD_SPEEDUP * (1.0 - context.load.get_pressure())))
+                * (1.0 + UNCONGESTED_HOLD_SPEEDUP * (1.0 - context.load.get_pressure())))
                 as Ms;
             let offers = missing
                 .offers
@@ -530,12 +530,12 @@ impl Puller {
             let is_overdue = wait_ms >= MAX_HOLD_MS || is_idle && wait_ms >= hold_ms;
             let offers = offers.filter(|entry| !is_reserved || is_pushing(entry));
             for (offer, peer) in offers.filter(|(offer, peer)| {
-                (offer.is_pushed && (context.is_member() || wait_ms >= PUSHED_HOLD_MS)
+                (offer.is_pushed && (context.is_forwarder() || wait_ms >= PUSHED_HOLD_MS)
                     || is_overdue)
                     && peer.unanswered_count < max_unanswered_count
             }) {
                 let distance_m = context
-                    .planner
+                    .selector
                     .get_distance_m(own_unit, peer.unit)
                     .map_or(u32::MAX, |metres| metres as u32);
                 choices.push((
@@ -568,11 +568,11 @@ impl Puller {
 }
 
 /// Returns whether a neighbour will push this round's bundles.
-fn has_member(context: &Context) -> bool {
+fn has_forwarder(context: &Context) -> bool {
     context.peers.iter().any(|peer| {
         peer.claims_duty(context.get_round())
             && !peer.is_suspect()
-            && context.now_ms - peer.heard_ms < MEMBER_TIMEOUT_MS
+            && context.now_ms - peer.heard_ms < FORWARDER_TIMEOUT_MS
     })
 }
 

@@ -33,7 +33,10 @@ impl Tagger {
         {
             return ReceiverTags::EMPTY.to_vec();
         }
-        let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
+        let (topology, own_index) = (
+            &context.selector.topology,
+            context.get_own_unit().to_index(),
+        );
         let may_hear = |unit: &UnitId| {
             topology
                 .get_distance_m(own_index, unit.to_index())

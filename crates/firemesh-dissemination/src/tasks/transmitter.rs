@@ -20,7 +20,7 @@ use crate::tasks::acknowledger::choose_acknowledgers;
 use crate::tasks::collector::Collector;
 use crate::tasks::early_copies::EarlyCopies;
 use crate::tasks::feedback::{Feedback, needs_probes, take_receipts};
-use crate::tasks::surveyor::Surveyor;
+use crate::tasks::link_reporter::LinkReporter;
 use crate::tasks::tagger::Tagger;
 use crate::wire::broadcast::{
     Broadcast, Digest, MAX_DIGEST_ITEM_COUNT, REPORT_COUNT, ReceiverTags,
@@ -122,7 +122,7 @@ impl Transmitter {
         (context.outbox).set_outcome(sequence, is_clear, ratios, residual_loss);
     }
 
-    /// The members change each round, so the burst of the records' budget is shared with those heard.
+    /// The forwarders change each round, so the burst of the records' budget is shared with those heard.
     pub fn count_heard_records(&mut self, context: &Context, byte_count: usize) {
         self.set_rates(context);
         if self.record_budget.has_balance(context.time.now)
@@ -134,7 +134,12 @@ impl Transmitter {
 
     /// Sends at most one frame, with all that is due. The next waits until the radio has sent it, so
     /// the frames of a full channel are few and long.
-    pub fn poll(&mut self, context: &mut Context, surveyor: &Surveyor, collector: &mut Collector) {
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        link_reporter: &LinkReporter,
+        collector: &mut Collector,
+    ) {
         if context.link.radio.get_queue_length() == 0 {
             self.precedence.observe_departure(
                 context.link.radio.departed_ms,
@@ -202,7 +207,7 @@ impl Transmitter {
         if is_frame_due || is_digest_due {
             self.send_broadcast(
                 context,
-                surveyor,
+                link_reporter,
                 collector,
                 Frame {
                     payload,
@@ -216,10 +221,10 @@ impl Transmitter {
     }
 
     fn set_rates(&mut self, context: &Context) {
-        // Records are the members' job, and give way to bundles.
+        // Records are the forwarders' job, and give way to bundles.
         let record_share = RECORD_SHARE
             / (1.0 + context.load.congestion.powi(2))
-            / if context.is_member() {
+            / if context.is_forwarder() {
                 1.0
             } else {
                 CLASS_COUNT as f64
@@ -233,14 +238,15 @@ impl Transmitter {
             ),
         ];
         for (budget, share, burst_s) in budgets {
-            let sender_count = if context.is_member() {
+            let sender_count = if context.is_forwarder() {
                 0
             } else {
                 context.peers.count_heard(context.now_ms, ROUND_MS)
             };
-            // The more nodes send outside the plan, the less each may.
-            let rate = context.load.get_member_rate(share)
-                / (sender_count as f64 / (CLASS_COUNT as f64 * context.load.plan_size)).max(1.0);
+            // The more nodes send outside the forwarder set, the less each may.
+            let rate = context.load.get_forwarder_rate(share)
+                / (sender_count as f64 / (CLASS_COUNT as f64 * context.load.forwarder_set_size))
+                    .max(1.0);
             budget.set_rate(rate, rate * burst_s);
         }
     }
@@ -381,7 +387,7 @@ impl Transmitter {
     fn send_broadcast(
         &mut self,
         context: &mut Context,
-        surveyor: &Surveyor,
+        link_reporter: &LinkReporter,
         collector: &mut Collector,
         Frame {
             payload,
@@ -417,7 +423,7 @@ impl Transmitter {
                         item.sends.is_requested,
                         is_live,
                         item.sends.repeat_count,
-                        is_on_duty = context.planner.is_on_duty(item.generation.slot),
+                        is_on_duty = context.selector.is_on_duty(item.generation.slot),
                         age_ms = LIVE_MS - item.expiry_ms + now_ms,
                         "item sent"
                     );
@@ -472,8 +478,8 @@ impl Transmitter {
             false => self.tagger.make_tags(context, stamp, room, self.resumed_ms),
         };
         let next_round = context.get_round() + 1;
-        let is_member = |age: &u8| {
-            context.planner.is_member(
+        let is_forwarder = |age: &u8| {
+            context.selector.is_forwarder(
                 context.get_own_unit(),
                 next_round.saturating_sub((*age).into()),
             )
@@ -485,8 +491,8 @@ impl Transmitter {
                 .replica
                 .clock
                 .get_advertised_time_source(context.time.now),
-            duty_mask: (0..4).filter(is_member).map(|age| 1 << age).sum(),
-            cadence: context.load.encode_proposal(),
+            duty_mask: (0..4).filter(is_forwarder).map(|age| 1 << age).sum(),
+            signing_interval: context.load.encode_proposal(),
             is_busy: context.outbox.has_work_before(
                 Ms::MAX,
                 context.peers.delivery_ratios,
@@ -495,7 +501,7 @@ impl Transmitter {
             receipts,
             is_probe: needs_probes(context),
             polls,
-            acknowledgers: is_live.and_then(|_| choose_acknowledgers(context, surveyor)),
+            acknowledgers: is_live.and_then(|_| choose_acknowledgers(context, link_reporter)),
             is_flooded: context.link.radio.is_flooded(now_ms),
             sensor_reports,
             digest,
@@ -562,14 +568,14 @@ impl Transmitter {
         if is_live == Some(false) && !has_credit {
             self.record_budget.charge(cost);
             self.reserved_record_ms = context.now_ms
-                + (1000.0 * cost / load.get_member_rate(RESERVED_RECORD_SHARE)) as Ms;
+                + (1000.0 * cost / load.get_forwarder_rate(RESERVED_RECORD_SHARE)) as Ms;
         }
         if is_live.is_none() {
             return;
         }
         let interval_ms = if !context.link.radio.profile.has_send_reports {
-            // Nothing tells when the frame leaves, so the node waits for its turn among the members.
-            let turn_ms = (1000.0 * cost / load.get_member_rate(PACING_SHARE)) as Ms;
+            // Nothing tells when the frame leaves, so the node waits for its turn among the forwarders.
+            let turn_ms = (1000.0 * cost / load.get_forwarder_rate(PACING_SHARE)) as Ms;
             turn_ms.max(INDEPENDENT_INTERVAL_MS)
         } else if context.peers.get_unsensed_loss() < CODED_LOSS {
             MIN_FRAME_INTERVAL_MS
@@ -664,7 +670,7 @@ fn make_digest(context: &Context, room: usize) -> Digest {
         queued_count: queued.len() as u8,
         items: [queued, others].concat(),
         sync: context.replica.summarize_collections(context.time.slot),
-        range_codes: context.planner.surveyed_codes,
+        range_codes: context.selector.reported_codes,
     }
 }
 
@@ -695,7 +701,7 @@ mod tests {
     use crate::testing::{ITEM_ID, SLOT, SLOT_MS, create_context, set_slot_age};
     use crate::wire::item::encode_fragments;
 
-    /// A member that has sent one bundle at the start of `SLOT`, and has queued another 300 ms later.
+    /// A forwarder that has sent one bundle at the start of `SLOT`, and has queued another 300 ms later.
     struct Member {
         context: Context,
         transmitter: Transmitter,
@@ -706,17 +712,17 @@ mod tests {
             let (mut context, _) = create_context(SLOT - 1);
             (context.peers.delivery_ratios, context.peers.queue_delay_ms) =
                 (delivery_ratios, delay_ms);
-            context.planner.forced_round = u64::MAX;
-            let mut member = Self {
+            context.selector.forced_round = u64::MAX;
+            let mut forwarder = Self {
                 context,
                 transmitter: Transmitter::default(),
             };
-            member.queue_item(ITEM_ID + 1, vec![0; 400], true);
-            member.send_frame();
-            assert!(member.context.outbox.queue.is_empty());
-            set_slot_age(&mut member.context, 300);
-            member.queue_item(ITEM_ID, vec![0; 400], true);
-            member
+            forwarder.queue_item(ITEM_ID + 1, vec![0; 400], true);
+            forwarder.send_frame();
+            assert!(forwarder.context.outbox.queue.is_empty());
+            set_slot_age(&mut forwarder.context, 300);
+            forwarder.queue_item(ITEM_ID, vec![0; 400], true);
+            forwarder
         }
 
         fn queue_item(&mut self, id: ItemId, bytes: Vec<u8>, is_live: bool) {
@@ -742,7 +748,7 @@ mod tests {
             assert!(payload.is_some());
             (self.transmitter).send_broadcast(
                 context,
-                &Surveyor::default(),
+                &LinkReporter::default(),
                 &mut Collector::new(Arc::new(Authority::new(&[1; 32], 500).build_roster())),
                 Frame {
                     payload,
@@ -764,40 +770,40 @@ mod tests {
     #[test]
     fn only_a_pending_proof_goes_before_a_bundle_that_has_waited() {
         for (is_proof, had_proof) in [(false, false), (false, true), (true, true)] {
-            let mut member = Member::new([1.0, 0.1], 40);
+            let mut forwarder = Member::new([1.0, 0.1], 40);
             let fragment = encode_fragments(is_proof, &[1; 300], FRAGMENT_BYTES).remove(0);
-            member.queue_item(ITEM_ID + 2, fragment, false);
-            let outbox = &mut member.context.outbox;
+            forwarder.queue_item(ITEM_ID + 2, fragment, false);
+            let outbox = &mut forwarder.context.outbox;
             (outbox.has_preemptive_item, outbox.push_credit) = (had_proof, 1000.0);
-            assert_eq!(member.send_frame(), !is_proof, "had_proof = {had_proof}");
+            assert_eq!(forwarder.send_frame(), !is_proof, "had_proof = {had_proof}");
         }
     }
 
     #[test]
     fn a_rotated_certificate_goes_before_a_bundle_that_has_waited() {
         for (rank, is_bundle_first) in [(ROTATION_RANK, false), (ROTATION_RANK + 1, true)] {
-            let mut member = Member::new([1.0, 0.1], 40);
+            let mut forwarder = Member::new([1.0, 0.1], 40);
             let fragment = encode_fragments(false, &[1; 300], FRAGMENT_BYTES).remove(0);
-            (member.context).queue_record_item(fragment.into(), rank, true);
-            assert_eq!(member.send_frame(), is_bundle_first, "rank = {rank}");
+            (forwarder.context).queue_record_item(fragment.into(), rank, true);
+            assert_eq!(forwarder.send_frame(), is_bundle_first, "rank = {rank}");
         }
     }
 
     #[test]
     fn a_notice_does_not_go_before_a_bundle_in_the_turn_of_a_proof() {
-        let mut member = Member::new([1.0, 0.1], 40);
+        let mut forwarder = Member::new([1.0, 0.1], 40);
         let [notice_id, proof_id] = [ITEM_ID + 2, ITEM_ID + 3];
-        member.queue_item(notice_id, vec![0; 900], false);
+        forwarder.queue_item(notice_id, vec![0; 900], false);
         let fragment = encode_fragments(true, &[1; 600], FRAGMENT_BYTES).remove(0);
-        member.queue_item(proof_id, fragment, false);
-        let outbox = &mut member.context.outbox;
+        forwarder.queue_item(proof_id, fragment, false);
+        let outbox = &mut forwarder.context.outbox;
         (outbox.has_preemptive_item, outbox.push_credit) = (true, 5000.0);
-        assert!(!member.send_frame());
+        assert!(!forwarder.send_frame());
         assert!(
-            !member.context.outbox.is_queued(proof_id),
+            !forwarder.context.outbox.is_queued(proof_id),
             "the proof waits"
         );
-        assert!(member.send_frame());
-        assert!(member.context.outbox.is_queued(notice_id));
+        assert!(forwarder.send_frame());
+        assert!(forwarder.context.outbox.is_queued(notice_id));
     }
 }

@@ -45,10 +45,10 @@ pub struct Broadcast<'a> {
     pub time_source: TimeSource,
     /// The low bits of the sender's monotonic time in milliseconds. No correction of a clock moves it, so it measures delays.
     pub uptime_ms: u16,
-    /// Bit `n` claims membership in the plan of `n` rounds before the next one.
+    /// Bit `n` claims that the sender is in the forwarder set of `n` rounds before the next one.
     pub duty_mask: u8,
     /// The fixes per signature that the sender proposes, from 1 to 16.
-    pub cadence: u8,
+    pub signing_interval: u8,
     /// True while bundles or their parity wait to be sent.
     pub is_busy: bool,
 
@@ -77,7 +77,7 @@ pub struct Digest {
     pub queued_count: u8,
     /// What the sender holds of the records and silent heads.
     pub sync: Summary,
-    /// The ranges of the sender's plans, for a node that has yet to receive most surveys.
+    /// The ranges of the sender's forwarder sets, for a node that has yet to receive most link reports.
     pub range_codes: [u8; 3],
 }
 
@@ -193,7 +193,7 @@ impl<'a> Broadcast<'a> {
         writer.write_bits(TIME_HIGH_BITS, self.time_ms as u64 >> u16::BITS);
         writer.write_bits(2, self.time_source as u64);
         writer.write_bits(4, self.duty_mask.into());
-        writer.write_bits(4, self.cadence.wrapping_sub(1).into());
+        writer.write_bits(4, self.signing_interval.wrapping_sub(1).into());
         writer.write_flag(self.is_flooded);
         writer.write_bits(2 * REPORT_COUNT, self.sensor_reports.into());
         writer.write_optional(self.digest.as_ref(), |writer, digest| digest.write(writer));
@@ -252,7 +252,7 @@ impl<'a> Broadcast<'a> {
                 as UnixMs,
             time_source: TimeSource::from_repr(reader.read_bits(2)? as u8)?,
             duty_mask: reader.read_bits(4)? as u8,
-            cadence: reader.read_bits(4)? as u8 + 1,
+            signing_interval: reader.read_bits(4)? as u8 + 1,
             is_flooded: reader.read_flag()?,
             sensor_reports: reader.read_bits(2 * REPORT_COUNT)? as u32,
             digest: reader.read_optional(Digest::read)?,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firemesh_check::record::SignedUpdate;
-use firemesh_log::{Certificate, HashedUpdate, Link, Survey};
+use firemesh_log::{Certificate, HashedUpdate, Link, LinkReport};
 use firemesh_proto::{Boot, Output};
 use firemesh_types::{
     FrameType, Monotonic, RADIO_QUEUE_CAPACITY, Report, Slot, TimeBase, UnitId, UnixMs,
@@ -58,7 +58,7 @@ pub struct Context {
     /// The latitude and longitude, in degrees, that the honest protocol gets instead of the fix's.
     pub false_position: Option<[f64; 2]>,
     /// The wrapper takes it, and has the honest protocol report it from then on.
-    pub false_survey: Option<Survey>,
+    pub false_link_report: Option<LinkReport>,
     /// Those that are newer than the first roster.
     learned_certificates: BTreeMap<UnitId, Arc<Certificate>>,
     pub(super) messages: Vec<FromRogue>,
@@ -82,7 +82,7 @@ impl Context {
             situation: Situation::default(),
             rng: ChaCha8Rng::from_seed(boot.seed),
             false_position: None,
-            false_survey: None,
+            false_link_report: None,
             learned_certificates: BTreeMap::new(),
             messages: Vec::new(),
             queued_frames: VecDeque::new(),

@@ -76,7 +76,7 @@ pub struct Label {
     pub key: KeyId,
     pub sequence: Slot,
     pub hash: UpdateHash,
-    /// The receivers that would act on the frame if they held no rival update.
+    /// The receivers that would act on the frame if they held no conflicting update.
     pub actors: Audience,
 }
 

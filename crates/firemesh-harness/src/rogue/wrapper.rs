@@ -93,8 +93,8 @@ impl Protocol for Wrapper {
         if let Some(behavior) = &mut self.behavior {
             next_poll = next_poll.min(now + behavior.poll(&mut self.context));
             self.forward_messages(outputs);
-            if let Some(survey) = self.context.false_survey.take() {
-                self.inner.override_survey(Some(survey));
+            if let Some(link_report) = self.context.false_link_report.take() {
+                self.inner.override_link_report(Some(link_report));
             }
         }
         next_poll
@@ -187,7 +187,7 @@ impl Wrapper {
             }
             Ok(ToRogue::Stop) => {
                 self.behavior = None;
-                self.inner.override_survey(None);
+                self.inner.override_link_report(None);
             }
             Ok(ToRogue::Situation(situation)) => self.context.situation = situation,
             Ok(ToRogue::Overheard(frame)) => {

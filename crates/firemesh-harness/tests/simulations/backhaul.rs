@@ -82,7 +82,7 @@ fn a_backhaul_that_is_too_slow_makes_positions_late_and_breaks_nothing_else() {
 }
 
 #[test]
-fn two_nets_on_the_same_ground_plan_only_their_own_forwarders() {
+fn two_nets_on_the_same_ground_select_only_their_own_forwarders() {
     let nets = ["first", "second"].map(|net| {
         let layout = format!("nets = ['{net}'], layout = {{ shape = 'ellipse', center_m = [0, 0], radii_m = [7000, 4000], width_m = 1000 }}");
         format!(

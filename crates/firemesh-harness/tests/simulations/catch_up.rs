@@ -57,7 +57,7 @@ fn a_node_that_restarts_alone_shows_a_silent_unit_once_it_has_a_neighbour() {
 }
 
 #[test]
-fn an_objector_without_airtime_is_not_overruled() {
+fn a_head_claim_without_airtime_is_not_overruled() {
     assert_safety(
         r#"
         seed = 37
@@ -74,7 +74,7 @@ fn an_objector_without_airtime_is_not_overruled() {
 }
 
 #[test]
-fn an_objector_that_cannot_deliver_is_not_overruled() {
+fn a_head_claim_that_cannot_be_delivered_is_not_overruled() {
     assert_safety(
         r#"
         seed = 79
@@ -92,7 +92,7 @@ fn an_objector_that_cannot_deliver_is_not_overruled() {
 }
 
 #[test]
-fn a_majority_does_not_overrule_an_objector_past_capacity() {
+fn a_majority_does_not_overrule_a_head_claim_past_capacity() {
     assert_safety(
         r#"
         seed = 137
@@ -109,7 +109,7 @@ fn a_majority_does_not_overrule_an_objector_past_capacity() {
 }
 
 #[test]
-fn an_objection_lasts_between_infrequent_digests() {
+fn a_head_claim_lasts_between_infrequent_digests() {
     assert_safety(
         r#"
         seed = 150
@@ -143,7 +143,7 @@ const SLOW_CHAIN: &str = r#"
         ]"#;
 
 #[test]
-fn an_objector_is_not_overruled_while_congestion_prevents_requests() {
+fn a_head_claim_is_not_overruled_while_congestion_prevents_requests() {
     assert_safety(&format!("seed = 128{SLOW_CHAIN}"));
 }
 

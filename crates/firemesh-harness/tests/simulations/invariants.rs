@@ -222,11 +222,11 @@ fn nodes_that_start_with_empty_disks_get_no_old_bundle() {
 #[test]
 fn loss_recruits_no_forwarder_and_keeps_requests_within_their_shares() {
     let (_, log) = simulate_fleet("", 0.4, "");
-    // The members of adjacent rounds also send more, as backups and in repeats, and are no recruits.
-    let members = UNDISTURBED.1.list_forwarders(TROUBLE_S);
+    // The forwarders of adjacent rounds also send more, as backups and in repeats, and are no recruits.
+    let forwarders = UNDISTURBED.1.list_forwarders(TROUBLE_S);
     let mut recruits = log.list_forwarders(TROUBLE_S);
     recruits.retain(|&(second, unit)| {
-        (second - 1..=second + 1).all(|second| !members.contains(&(second, unit)))
+        (second - 1..=second + 1).all(|second| !forwarders.contains(&(second, unit)))
     });
     assert_at_most(recruits.len() as f64 / TROUBLE_S.count() as f64, 1.0);
     let (_, log) = simulate_fleet("", 0.8, "");

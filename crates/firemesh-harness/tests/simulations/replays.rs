@@ -110,7 +110,7 @@ fn measure_latency_ms(copy_count: usize) -> u64 {
     (1..=3).map(measure_seed).sum()
 }
 
-/// False links shrink the plan, and leave the far units to pull what no member sends them.
+/// False links shrink the forwarder set, and leave the far units to pull what no forwarder sends them.
 #[test]
 fn replays_from_afar_do_not_delay_updates() {
     let [undisturbed_ms, replayed_ms] = [0, 3].map(measure_latency_ms);

@@ -120,8 +120,9 @@ pub fn merge_tracks(
     });
     let mut merged: Vec<AdsbTrack> = Vec::new();
     for track in tracks {
-        let mut rivals = (merged.iter().rev()).take_while(|held| held.address == track.address);
-        if !rivals.any(|held| is_redundant(held, &track)) {
+        let mut competitors =
+            (merged.iter().rev()).take_while(|held| held.address == track.address);
+        if !competitors.any(|held| is_redundant(held, &track)) {
             merged.push(track);
         }
     }

@@ -170,9 +170,10 @@ impl VehicleTracker {
     /// Returns whether the latest uptime came from the present vehicle that was heard first.
     pub fn is_latest_the_incumbent(&self, now: Monotonic) -> bool {
         self.find_latest(now).is_some_and(|latest| {
-            let mut rivals = (self.vehicles.iter())
+            let mut competitors = (self.vehicles.iter())
                 .filter(|vehicle| vehicle.is_present(now) && !vehicle.is_foreign);
-            !latest.is_foreign && rivals.all(|rival| rival.first_heard_at >= latest.first_heard_at)
+            !latest.is_foreign
+                && competitors.all(|competitor| competitor.first_heard_at >= latest.first_heard_at)
         })
     }
 

@@ -44,11 +44,11 @@ fn verify_proof(fleet: &Fleet, bundles: &[&VerifiedBundle]) -> Result<Proof, Pro
 fn overlapping_runs_are_a_proof_that_verifies_offline() {
     let fleet = Fleet::new(1);
     let first = sign_pair(&fleet, SLOT, 1, None);
-    for rival in [
+    for conflicting in [
         sign_pair(&fleet, SLOT, 2, None),
         sign_pair(&fleet, SLOT + 1, 1, None),
     ] {
-        let proof = verify_proof(&fleet, &[&first, &rival]).unwrap();
+        let proof = verify_proof(&fleet, &[&first, &conflicting]).unwrap();
         let authority_key = fleet.units[0].incident.authority_public_key;
         let exported =
             Proof::verify_exported(&proof.export(), &authority_key, &[Scheme::Aggregate]);
@@ -113,14 +113,14 @@ fn a_run_cannot_shed_or_change_its_preamble() {
     }
 }
 
-/// Returns a run of one update without a fix, whose survey has code order 0 and is shorter than `encode_bundle`'s.
-fn encode_short_survey(fleet: &Fleet, range_code: u8) -> Vec<u8> {
-    let survey = Survey {
+/// Returns a run of one update without a fix, whose link report has code order 0 and is shorter than `encode_bundle`'s.
+fn encode_short_link_report(fleet: &Fleet, range_code: u8) -> Vec<u8> {
+    let link_report = LinkReport {
         range_codes: [range_code; 2],
         unheard: (0..39).chain([900]).map(UnitId).collect(),
     };
     let preamble = Preamble {
-        survey: Some(survey),
+        link_report: Some(link_report),
         ..Preamble::default()
     };
     let bundle = sign_reports(&fleet.units[0], SLOT, &[Report::default()], preamble);
@@ -129,7 +129,7 @@ fn encode_short_survey(fleet: &Fleet, range_code: u8) -> Vec<u8> {
     writer.write_units(&[UnitId(0)]);
     writer.write_flag(false);
     (0..2).for_each(|_| writer.write_signed(25, 0));
-    // An unusual run of one update, which opens it with a survey and no checkpoint.
+    // An unusual run of one update, which opens it with a link report and no checkpoint.
     writer.write_flag(false);
     writer.write_unsigned(1, 0);
     writer.write_bits(3, 0b101);
@@ -150,7 +150,7 @@ fn encode_short_survey(fleet: &Fleet, range_code: u8) -> Vec<u8> {
 #[test]
 fn a_proof_is_sent_and_exported_as_it_was_received() {
     let fleet = Fleet::new(1);
-    let [first, second] = [1, 2].map(|range_code| encode_short_survey(&fleet, range_code));
+    let [first, second] = [1, 2].map(|range_code| encode_short_link_report(&fleet, range_code));
     let bytes = encode_bundle_proof(fleet.units[0].certificate.key, &[&first, &second]);
     let proof = Proof::decode(&bytes, Scheme::Aggregate, |key| fleet.resolve(key));
     let proof = proof.unwrap().verify(&[1; 32]).unwrap();

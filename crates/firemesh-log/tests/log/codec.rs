@@ -58,22 +58,24 @@ fn generate_preamble() -> impl Strategy<Value = Preamble> {
     let checkpoint = (1..126u8, any::<[u8; 16]>())
         .prop_map(|(slot_count, digest)| Checkpoint { slot_count, digest });
     let units = proptest::collection::btree_set((0..8192u16).prop_map(UnitId), 0..5);
-    let survey = (any::<[u8; 2]>(), units).prop_map(|(range_codes, units)| Survey {
+    let link_report = (any::<[u8; 2]>(), units).prop_map(|(range_codes, units)| LinkReport {
         range_codes,
         unheard: units.into_iter().collect(),
     });
     (
         option::of(checkpoint),
-        option::of(survey),
+        option::of(link_report),
         any::<Option<u64>>(),
         generate_extension(),
     )
-        .prop_map(|(checkpoint, survey, max_used_slot, extension)| Preamble {
-            checkpoint,
-            survey,
-            max_used_slot,
-            extension,
-        })
+        .prop_map(
+            |(checkpoint, link_report, max_used_slot, extension)| Preamble {
+                checkpoint,
+                link_report,
+                max_used_slot,
+                extension,
+            },
+        )
 }
 
 proptest! {
@@ -134,7 +136,7 @@ fn no_corruption_yields_another_valid_bundle() {
     let fleet = Fleet::new(2);
     let preamble = Preamble {
         checkpoint: Some(Checkpoint::SEGMENT_START),
-        survey: Some(Survey::default()),
+        link_report: Some(LinkReport::default()),
         extension: Extension {
             receipts: vec![RunReceipt::new(MessageId::MAX, ReceiptState::Received)],
             health: Some(UnitHealth::default()),

@@ -276,7 +276,7 @@ fn check_name(snapshot: &Snapshot, units: &BTreeSet<UnitId>, name: &str) -> Resu
     }
     let folded_name = fold_callsign(name);
     let mut profiles = snapshot.units.iter().map(|unit| &unit.profile);
-    let rival = profiles.find(|profile| {
+    let competitor = profiles.find(|profile| {
         let names = [
             Some(&*profile.callsign),
             snapshot.messages.get_name(profile.unit),
@@ -284,7 +284,7 @@ fn check_name(snapshot: &Snapshot, units: &BTreeSet<UnitId>, name: &str) -> Resu
         !units.contains(&profile.unit)
             && (names.into_iter().flatten()).any(|name| fold_callsign(name) == folded_name)
     });
-    rival.map_or(Ok(()), |profile| {
+    competitor.map_or(Ok(()), |profile| {
         Err(refuse_request(format!(
             "unit {} is already called {name:?}",
             profile.unit

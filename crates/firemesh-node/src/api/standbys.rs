@@ -1,12 +1,12 @@
-//! Finds the units without a standby in every net, from the surveys in the health reports.
+//! Finds the units without a standby in every net, from the link reports in the health reports.
 //!
 //! The node's own link model would not do, because it covers only the node's own net.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use firemesh_dissemination::forwarder_set::Graph;
 use firemesh_dissemination::parameters::RANGE_PERCENTILE;
-use firemesh_dissemination::plan::Graph;
-use firemesh_dissemination::state::planner::{decode_max_range, iter_link_codes};
+use firemesh_dissemination::state::selector::{decode_max_range, iter_link_codes};
 use firemesh_types::{UnitId, find_percentile};
 
 use super::topology::LiveTopology;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use firemesh_dissemination::forwarder_set::Topology;
 use firemesh_dissemination::parameters::COVERAGE_RETENTION_MS;
-use firemesh_dissemination::plan::Topology;
 use firemesh_types::{Fix, GnssFix, Trust, UnitId};
 
 use super::{Condition, Picture, Unit};

@@ -1,6 +1,6 @@
 //! The health reports, their ages and warnings, and the units without a standby.
 
-use firemesh_dissemination::state::planner::encode_range;
+use firemesh_dissemination::state::selector::encode_range;
 use firemesh_node::api::fleet::{Fleet, FleetWarning};
 use firemesh_node::shared::NodeState;
 use firemesh_types::*;

@@ -144,7 +144,7 @@ fn is_useful(context: &Context, item: &Received, bundle: &Bundle) -> bool {
     let is_news = |run: &Run| match replica.ledger.compare_run(run) {
         _ if is_useful_report(context, run) => true,
         Comparison::Known => false,
-        Comparison::Rival => replica.directory.get_proof(run.certificate.key).is_none(),
+        Comparison::Conflicting => replica.directory.get_proof(run.certificate.key).is_none(),
         Comparison::New => {
             context.get_slot_age_ms(bundle.slot()) < SILENCE_MS
                 || replica.compare_with_head(context.time, run, false).is_gt()

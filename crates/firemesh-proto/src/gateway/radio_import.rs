@@ -90,10 +90,11 @@ impl RadioImport {
         }
         self.selected_ms = context.now_ms;
         context.is_due(self.selected_ms + SELECTION_INTERVAL_MS);
-        let [calm, full] = CONGESTION_RANGE;
-        let pressure = ((context.load.congestion - calm) / (full - calm)).clamp(0.0, 1.0);
+        let [uncongested, full] = CONGESTION_RANGE;
+        let pressure =
+            ((context.load.congestion - uncongested) / (full - uncongested)).clamp(0.0, 1.0);
         let share = IMPORT_SHARE - (IMPORT_SHARE - MIN_IMPORT_SHARE) * pressure;
-        let rate = context.load.get_member_rate(share) / IMPORT_REDUNDANCY;
+        let rate = context.load.get_forwarder_rate(share) / IMPORT_REDUNDANCY;
         self.budget.set_rate(rate, rate * BURST_S);
         (self.peak_budget).set_rate(PEAK_RATE_FACTOR * rate, rate * PEAK_BURST_S);
         let cycle_s = context.load.imported_unit_count as f64 * IMPORTED_RUN_BYTES / rate;

@@ -37,7 +37,7 @@ pub struct Acceptance {
     pub new_silent_heads: Vec<(UnitId, UnitId)>,
     /// The bundles that have brought a run, until the gateway takes them. `None` without one.
     pub new_bundles: Option<Vec<(VerifiedBundle, Received, Source)>>,
-    /// Such a node plans no forwarders.
+    /// Such a node selects no forwarders.
     pub has_no_radio: bool,
     stored_spans: StoredSpans,
 }
@@ -78,7 +78,7 @@ impl Acceptance {
         for (run_index, run) in bundle.runs().iter().enumerate() {
             let key = run.certificate.key;
             let comparison = context.replica.ledger.compare_run(run);
-            let is_marked = comparison == Comparison::Rival
+            let is_marked = comparison == Comparison::Conflicting
                 && context.replica.directory.get_proof(key).is_some();
             let order = (context.replica).compare_with_head(context.time, run, is_live);
             if order.is_gt() {
@@ -86,7 +86,7 @@ impl Acceptance {
             }
             if comparison != Comparison::Known && !is_marked {
                 has_new_run = true;
-                needs_history |= comparison == Comparison::Rival;
+                needs_history |= comparison == Comparison::Conflicting;
                 forks.extend(
                     context
                         .replica
@@ -111,7 +111,7 @@ impl Acceptance {
                     && !self.has_no_radio
                     && !context.replica.directory.is_imported(key.unit)
                 {
-                    context.planner.observe_run(run);
+                    context.selector.observe_run(run);
                 }
                 head_units.push(key.unit);
                 self.catch_up.observe_head(context, bundle, run_index);
@@ -124,7 +124,7 @@ impl Acceptance {
         if has_new_run && source != Source::Disk {
             (context.replica.history).add_coverage(
                 bundle,
-                context.load.cadence,
+                context.load.signing_interval,
                 is_live,
                 &context.replica.directory,
             );
@@ -246,7 +246,7 @@ pub fn publish_bundle(
     let own_unit = context.get_own_unit();
     let distances = units
         .iter()
-        .filter_map(|unit| context.planner.get_distance_m(own_unit, *unit));
+        .filter_map(|unit| context.selector.get_distance_m(own_unit, *unit));
     let (slot, expiry_ms) = match units
         .iter()
         .all(|unit| context.replica.directory.is_imported(*unit))
@@ -268,13 +268,13 @@ pub fn publish_bundle(
     if let Some(stored) = context.store.get_mut(item.id) {
         stored.live = Some(live);
     }
-    // A global bundle can outlive the plan of its round.
+    // A global bundle can outlive the forwarder set of its round.
     let duty_slot = if context.get_slot_age_ms(slot) < LIVE_MS {
         slot
     } else {
         context.time.slot
     };
-    if is_own || limit_scope(context, item.id) && context.planner.is_on_duty(duty_slot) {
+    if is_own || limit_scope(context, item.id) && context.selector.is_on_duty(duty_slot) {
         context.push_item(item.id, is_own);
         prune_item(context, item.id);
     }

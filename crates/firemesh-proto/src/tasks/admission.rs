@@ -244,11 +244,11 @@ impl Admission {
 }
 
 impl Sender {
-    /// Only the members of a plan send at length. For any other sender the burst suffices.
+    /// Only the forwarders send at length. For any other sender the burst suffices.
     fn get_check_budget(&mut self, context: &Context, unit: UnitId) -> &mut Budget {
-        let rate_hz = match context.planner.is_planned(unit, context.get_round()) {
+        let rate_hz = match context.selector.is_selected(unit, context.get_round()) {
             true => CHECK_RATE_HZ,
-            false => UNPLANNED_CHECK_RATE_HZ,
+            false => UNSELECTED_CHECK_RATE_HZ,
         };
         self.check_budget.set_rate(rate_hz, CHECK_RATE_HZ);
         &mut self.check_budget
@@ -363,7 +363,7 @@ mod tests {
             let tags = ReceiverTags::encode(&[(self.context.get_own_unit(), tag)]);
             let broadcast = Broadcast {
                 time_ms,
-                cadence: 1,
+                signing_interval: 1,
                 ..Broadcast::default()
             };
             broadcast.encode(&self.sender, stamp, &tags)

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use firemesh_dissemination::context::Context;
 use firemesh_dissemination::tasks::allowances::Allowances;
+use firemesh_dissemination::tasks::link_reporter::may_use_spare_airtime;
 use firemesh_dissemination::tasks::puller::Puller;
-use firemesh_dissemination::tasks::surveyor::may_use_spare_airtime;
 use firemesh_dissemination::wire::parity::{SYMBOL_BYTES, count_symbols};
 use firemesh_dissemination::wire::request::{Envelope, Request};
 use firemesh_link::budget::Budget;
@@ -40,13 +40,13 @@ struct Ranking {
     requester: UnitId,
     /// What each byte costs the requester.
     cost: f64,
-    /// True for the nearest planned holder outside the round, which answers in case the members lie.
+    /// True for the nearest selected holder outside the round, which answers in case the forwarders lie.
     is_fallback: bool,
     /// True if the requester is believed against the copies that this node has overheard.
     is_exempt: bool,
     /// True if the requester seems to ask all the time, where a copy of the stream is expensive.
     is_rationed: bool,
-    /// A marked unit has no position in the plans, and needs only the proof that says so.
+    /// A marked unit has no position in the forwarder sets, and needs only the proof that says so.
     is_marked: bool,
 }
 
@@ -127,18 +127,18 @@ impl Answers {
         // Its name may be forged in the other requests, so each of its nearest holders still sends one item.
         if ranking.is_rationed
             && !(ranking.cost <= FARTHER_HOLDER_COST
-                && (context.is_member() || ranking.is_fallback)
+                && (context.is_forwarder() || ranking.is_fallback)
                 && requester.ration_budget.has_balance(context.time.now))
         {
             return Ok(());
         }
         let byte_count = requester.answer_live(context, &request, &ranking);
-        // No plan can have a node without a position, and a chain of pulls misses the deadline.
+        // No forwarder set can have a node without a position, and a chain of pulls misses the deadline.
         if byte_count > 0 && context.replica.own_log.get_fix().is_none() && !context.is_congested()
         {
-            context.planner.forced_round = context.get_round() + FORCED_ROUND_COUNT;
-        } else if byte_count > 0 && is_spare_member(context) {
-            context.planner.spare_round = context.get_round() + FORCED_ROUND_COUNT;
+            context.selector.forced_round = context.get_round() + FORCED_ROUND_COUNT;
+        } else if byte_count > 0 && is_spare_forwarder(context) {
+            context.selector.spare_round = context.get_round() + FORCED_ROUND_COUNT;
         }
         if ranking.is_rationed && byte_count > 0 {
             requester.ration_budget.charge(1.0);
@@ -158,7 +158,7 @@ impl Requester {
         let (pressure, cost) = (get_pressure(context), ranking.get_burst_cost(context));
         let rate = context.load.get_answer_rate() / (1.0 + 3.0 * pressure);
         (self.item_budget).set_rate(rate * cost / ranking.cost, ANSWER_BURST_S);
-        // Answers must leave a member the budget for its pushes.
+        // Answers must leave a forwarder the budget for its pushes.
         if !self.item_budget.has_balance(context.time.now)
             || ranking.is_marked
             || cost >= MAX_ANSWER_COST
@@ -172,20 +172,20 @@ impl Requester {
             false => (self.item_budget.get_balance() / byte_cost) as usize,
         };
         let byte_count = answer_items(context, request, ranking, max_byte_count);
-        tracing::debug!(unit = %ranking.requester, cost = ranking.cost, member = context.is_member(), fallback = ranking.is_fallback, byte_count, "request answered");
+        tracing::debug!(unit = %ranking.requester, cost = ranking.cost, forwarder = context.is_forwarder(), fallback = ranking.is_fallback, byte_count, "request answered");
         self.item_budget.charge(byte_cost * byte_count as f64);
         byte_count
     }
 }
 
-/// Returns whether this node may continue a path that the plan lacks: it is outside the plan, like a
+/// Returns whether this node may continue a path that the forwarder set lacks: it is outside the forwarder set, like a
 /// forwarder that it hears.
-fn is_spare_member(context: &Context) -> bool {
+fn is_spare_forwarder(context: &Context) -> bool {
     let round = context.get_round();
-    let is_unplanned = |unit| !context.planner.is_planned(unit, round);
-    is_unplanned(context.get_own_unit())
+    let is_unselected = |unit| !context.selector.is_selected(unit, round);
+    is_unselected(context.get_own_unit())
         && may_use_spare_airtime(context)
-        && (context.peers.iter()).any(|peer| peer.claims_duty(round) && is_unplanned(peer.unit))
+        && (context.peers.iter()).any(|peer| peer.claims_duty(round) && is_unselected(peer.unit))
 }
 
 /// A flooder asks every holder at once, before any delay shows it.
@@ -199,7 +199,7 @@ fn get_pressure(context: &Context) -> f64 {
 /// Every holder has a budget of its own. Ranking by signed positions keeps a rogue from drawing
 /// the stream out of all at once, and an honest requester asks its nearest holders first.
 fn rank_holder(context: &Context, requester: UnitId, is_occasional: bool) -> Ranking {
-    let (planner, round) = (&context.planner, context.get_round());
+    let (selector, round) = (&context.selector, context.get_round());
     let is_marked = context
         .replica
         .directory
@@ -208,8 +208,8 @@ fn rank_holder(context: &Context, requester: UnitId, is_occasional: bool) -> Ran
     // A unit at the edge of a sparse mesh asks often too, and there a copy costs little.
     let is_rationed = !is_occasional
         && context.load.get_answer_rate() < 1.0
-        && (!planner.is_member(requester, round) || context.peers.is_liar(requester));
-    let Some(own_distance_m) = planner.get_distance_m(requester, context.get_own_unit()) else {
+        && (!selector.is_forwarder(requester, round) || context.peers.is_liar(requester));
+    let Some(own_distance_m) = selector.get_distance_m(requester, context.get_own_unit()) else {
         return Ranking {
             requester,
             cost: 1.0,
@@ -223,56 +223,56 @@ fn rank_holder(context: &Context, requester: UnitId, is_occasional: bool) -> Ran
         context.now_ms - peer.heard_ms < ROUND_MS
             && peer.unit != requester
             && !peer.is_suspect()
-            && planner
+            && selector
                 .topology
                 .is_linked(requester.to_index(), peer.unit.to_index())
     });
-    // A holder far out of range does not hear its rivals, and a requester could report all as unheard.
-    let (topology, own_index) = (&planner.topology, context.get_own_unit().to_index());
+    // A holder far out of range does not hear its competitors, and a requester could report all as unheard.
+    let (topology, own_index) = (&selector.topology, context.get_own_unit().to_index());
     let range_m = topology.get_range_m(requester.to_index(), own_index);
     let is_far = range_m > 0.0 && own_distance_m > FAR_REQUESTER_RATIO * range_m
         || topology.is_blocked(requester.to_index(), own_index);
-    let (mut member_count, mut planned_count, mut rank) = (0, 0, 2 * i32::from(is_far));
+    let (mut forwarder_count, mut selected_count, mut rank) = (0, 0, 2 * i32::from(is_far));
     for peer in linked {
-        let is_member = planner.is_member(peer.unit, round);
-        member_count += i32::from(is_member);
-        // A member that repairs its own pushes has only the others of its round as rivals.
-        let is_rival = match context.is_member() {
-            true => is_member && planner.is_on_duty(context.time.slot),
-            false => !is_member && planner.is_planned(peer.unit, round),
+        let is_forwarder = selector.is_forwarder(peer.unit, round);
+        forwarder_count += i32::from(is_forwarder);
+        // A forwarder that repairs its own pushes has only the others of its round as competitors.
+        let is_competitor = match context.is_forwarder() {
+            true => is_forwarder && selector.is_on_duty(context.time.slot),
+            false => !is_forwarder && selector.is_selected(peer.unit, round),
         };
         rank += i32::from(
-            is_rival && planner.get_distance_m(requester, peer.unit) < Some(own_distance_m),
+            is_competitor && selector.get_distance_m(requester, peer.unit) < Some(own_distance_m),
         );
-        planned_count += i32::from(planner.is_planned(peer.unit, round));
+        selected_count += i32::from(selector.is_selected(peer.unit, round));
     }
     // A rogue can make its nearest neighbours volunteer.
-    let is_planned = planner.is_planned(context.get_own_unit(), round);
-    if !is_planned {
-        rank = rank.max(planned_count.min(2));
+    let is_selected = selector.is_selected(context.get_own_unit(), round);
+    if !is_selected {
+        rank = rank.max(selected_count.min(2));
     }
-    let is_member = |round| planner.is_member(requester, round);
-    let cost = match is_member(round) || is_member(round.saturating_sub(1)) {
-        // Where the plan has a gap, a member needs the whole stream from one holder.
+    let is_forwarder = |round| selector.is_forwarder(requester, round);
+    let cost = match is_forwarder(round) || is_forwarder(round.saturating_sub(1)) {
+        // Where the forwarder set has a gap, a forwarder needs the whole stream from one holder.
         true => {
             FARTHER_HOLDER_COST.powi(rank.clamp(1, 2) - i32::from(context.load.idle_share > 0.0))
         }
-        // A unit that hears many members lacks little.
-        false => FARTHER_HOLDER_COST.powi(rank) * f64::from(member_count - 1).max(1.0).powi(2),
+        // A unit that hears many forwarders lacks little.
+        false => FARTHER_HOLDER_COST.powi(rank) * f64::from(forwarder_count - 1).max(1.0).powi(2),
     };
-    let is_fallback = rank == 0 && !context.is_member() && is_planned;
+    let is_fallback = rank == 0 && !context.is_forwarder() && is_selected;
     Ranking {
         requester,
         cost,
         is_fallback,
-        is_exempt: is_occasional && (rank <= 1 || is_member(round)),
+        is_exempt: is_occasional && (rank <= 1 || is_forwarder(round)),
         is_rationed,
         is_marked,
     }
 }
 
 impl Ranking {
-    /// The burst is generous on a calm channel, and the rate, which only a rogue uses up, is not.
+    /// The burst is generous on an uncongested channel, and the rate, which only a rogue uses up, is not.
     fn get_burst_cost(&self, context: &Context) -> f64 {
         self.cost
             .powf(MIN_ANSWER_EXPONENT.max(get_pressure(context)))
@@ -284,15 +284,16 @@ impl Ranking {
         let Some(item) = context.store.get(id).filter(|_| !self.is_fallback) else {
             return false;
         };
-        let (planner, own_unit) = (&context.planner, context.get_own_unit());
-        let is_linked =
-            |unit: UnitId| (planner.topology).is_linked(self.requester.to_index(), unit.to_index());
-        let get_distance_m = |unit| planner.get_distance_m(self.requester, unit);
+        let (selector, own_unit) = (&context.selector, context.get_own_unit());
+        let is_linked = |unit: UnitId| {
+            (selector.topology).is_linked(self.requester.to_index(), unit.to_index())
+        };
+        let get_distance_m = |unit| selector.get_distance_m(self.requester, unit);
         // A far copy of a record must not count, because no later one supersedes it.
         let is_reach_unknown = match item.live {
             Some(_) => !is_linked(own_unit),
             None => !context
-                .planner
+                .selector
                 .topology
                 .known
                 .contains(self.requester.to_index()),
@@ -392,17 +393,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_member_can_pull_the_whole_stream_from_one_holder_on_an_idle_channel() {
-        let ((mut context, _), member) = (create_context(SLOT - 1), UnitId(1));
-        let (round, planner) = (context.get_round(), &mut context.planner);
-        planner.advance(SLOT, &context.replica.directory, [0; 2], false);
-        planner.topology.known.insert_range(..2);
-        planner.topology.candidates.insert(member.to_index());
-        planner.replace_members(round, &[], [member].into_iter());
-        assert!(planner.is_member(member, round));
+    fn a_forwarder_can_pull_the_whole_stream_from_one_holder_on_an_idle_channel() {
+        let ((mut context, _), forwarder) = (create_context(SLOT - 1), UnitId(1));
+        let (round, selector) = (context.get_round(), &mut context.selector);
+        selector.advance(SLOT, &context.replica.directory, [0; 2], false);
+        selector.topology.known.insert_range(..2);
+        selector.topology.candidates.insert(forwarder.to_index());
+        selector.replace_forwarders(round, &[], [forwarder].into_iter());
+        assert!(selector.is_forwarder(forwarder, round));
         let mut compute_rate = |idle_share| {
             context.load.idle_share = idle_share;
-            context.load.get_answer_rate() / rank_holder(&context, member, true).cost
+            context.load.get_answer_rate() / rank_holder(&context, forwarder, true).cost
         };
         assert!(compute_rate(0.3) >= 1.0, "{}", compute_rate(0.3));
         assert!(compute_rate(0.0) < 0.5);

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use firemesh_dissemination::context::Context;
-use firemesh_dissemination::tasks::surveyor::Surveyor;
+use firemesh_dissemination::tasks::link_reporter::LinkReporter;
 use firemesh_log::VerifiedBundle;
 use firemesh_types::{Slot, UnitId};
 
@@ -14,7 +14,7 @@ use crate::parameters::*;
 /// Fewer silent units than this have more likely been switched off.
 const MIN_CUT_OFF_COUNT: usize = 5;
 /// Over more hops, a newer head can take longer than `MAX_CATCH_UP_MS` to arrive.
-const MAX_PROMPT_HOP_COUNT: Ms = MAX_CATCH_UP_MS / OBJECTION_MS;
+const MAX_PROMPT_HOP_COUNT: Ms = MAX_CATCH_UP_MS / HEAD_CLAIM_MS;
 /// The same on a slow channel, where one hop can stall for seconds.
 const MAX_SLOW_PROMPT_HOP_COUNT: Ms = 2;
 
@@ -24,7 +24,7 @@ pub struct CatchUp {
     /// For each sender: how the silent heads of its last digest compared, and when that came.
     comparisons: BTreeMap<UnitId, (Ordering, Ms)>,
     /// When a digest last had a newer silent head.
-    objection_ms: Ms,
+    head_claim_ms: Ms,
     /// When the node last had contact on a channel past its capacity.
     past_capacity_ms: Ms,
     /// The sum of the silent heads' slots, and when it last changed or the channel was congested.
@@ -51,7 +51,7 @@ impl Default for CatchUp {
     fn default() -> Self {
         Self {
             held_back: BTreeMap::new(),
-            objection_ms: NEVER,
+            head_claim_ms: NEVER,
             past_capacity_ms: NEVER,
             comparisons: BTreeMap::new(),
             silent_slot_sum: 0,
@@ -94,19 +94,19 @@ impl CatchUp {
         self.renew_contact(now_ms);
         self.comparisons.insert(sender, (ordering, now_ms));
         if ordering.is_gt() {
-            self.objection_ms = now_ms;
+            self.head_claim_ms = now_ms;
         }
     }
 
     /// Call it once in each slot.
-    pub fn poll(&mut self, context: &mut Context, surveyor: &Surveyor) {
+    pub fn poll(&mut self, context: &mut Context, link_reporter: &LinkReporter) {
         let (now_ms, uptime_ms) = (context.now_ms, context.get_uptime_ms());
-        (self.comparisons).retain(|_, (_, heard_ms)| now_ms - *heard_ms < MAX_OBJECTION_MS);
+        (self.comparisons).retain(|_, (_, heard_ms)| now_ms - *heard_ms < MAX_HEAD_CLAIM_MS);
         if context.load.is_past_capacity && self.has_contact(now_ms) {
             self.past_capacity_ms = now_ms;
         }
         if context.replica.picture.is_holding_back() || !self.held_back.is_empty() {
-            self.release_heads(context, surveyor);
+            self.release_heads(context, link_reporter);
         } else {
             (self.unstable_ms, self.disagreement_ms) = (now_ms, None);
             (self.changed_ms, self.transit_ms) = (now_ms, 0);
@@ -128,7 +128,7 @@ impl CatchUp {
     }
 
     fn has_contact(&self, now_ms: Ms) -> bool {
-        now_ms - self.contact_ms < MAX_OBJECTION_MS
+        now_ms - self.contact_ms < MAX_HEAD_CLAIM_MS
     }
 
     fn renew_contact(&mut self, now_ms: Ms) {
@@ -138,18 +138,18 @@ impl CatchUp {
         self.contact_ms = now_ms;
     }
 
-    fn release_heads(&mut self, context: &mut Context, surveyor: &Surveyor) {
+    fn release_heads(&mut self, context: &mut Context, link_reporter: &LinkReporter) {
         let (now_ms, uptime_ms) = (context.now_ms, context.get_uptime_ms());
-        if self.is_informed(context, surveyor) && uptime_ms >= CATCH_UP_MS {
+        if self.is_informed(context, link_reporter) && uptime_ms >= CATCH_UP_MS {
             self.informed_ms = now_ms;
         }
-        // Past capacity an honest objector delivers nothing either, and most neighbours may lack its
+        // Past capacity an honest holder of a newer head delivers nothing either, and most neighbours may lack its
         // head. A digest holds a sum, so one that is behind can be ahead in some units.
-        let is_disputed = now_ms - self.past_capacity_ms < MAX_OBJECTION_MS
+        let is_disputed = now_ms - self.past_capacity_ms < MAX_HEAD_CLAIM_MS
             && self.count_senders(Ordering::Equal) < self.comparisons.len();
         // If most senders object, the likelier cause is that this node's requests do not reach them.
         let is_unresolved = self.count_senders(Ordering::Equal) == 0
-            && now_ms - self.objection_ms < MAX_OBJECTION_MS;
+            && now_ms - self.head_claim_ms < MAX_HEAD_CLAIM_MS;
         if is_disputed
             || is_unresolved
             || 2 * self.count_senders(Ordering::Greater) > self.comparisons.len()
@@ -157,23 +157,24 @@ impl CatchUp {
             self.informed_ms = NEVER;
         }
         // A liar objects for good and delivers nothing.
-        let has_objection =
-            now_ms - self.objection_ms < OBJECTION_MS || self.count_senders(Ordering::Greater) > 0;
-        let is_deferred = uptime_ms < MAX_CATCH_UP_MS && may_be_reconnecting(context, surveyor);
+        let has_head_claim = now_ms - self.head_claim_ms < HEAD_CLAIM_MS
+            || self.count_senders(Ordering::Greater) > 0;
+        let is_deferred =
+            uptime_ms < MAX_CATCH_UP_MS && may_be_reconnecting(context, link_reporter);
         let is_confirmed = |arrival_ms: Ms| {
-            self.informed_ms - arrival_ms >= OBJECTION_MS
+            self.informed_ms - arrival_ms >= HEAD_CLAIM_MS
                 && !is_deferred
-                && (!has_objection
-                    || uptime_ms >= MAX_CATCH_UP_MS && now_ms - arrival_ms >= MAX_OBJECTION_MS)
+                && (!has_head_claim
+                    || uptime_ms >= MAX_CATCH_UP_MS && now_ms - arrival_ms >= MAX_HEAD_CLAIM_MS)
         };
         if is_confirmed(now_ms - uptime_ms) {
             context.replica.picture.finish_catching_up();
         }
-        // A head is shown flagged if nobody could have objected, or if the objections do not end.
+        // A head is shown flagged if nobody could have claimed a newer one, or if the claims do not end.
         let has_contact = self.has_contact(now_ms);
         for (bundle, run_index, arrival_ms) in self.held_back.values() {
             let is_overdue =
-                uptime_ms >= MAX_CATCH_UP_MS && now_ms - arrival_ms >= MAX_OBJECTION_MS;
+                uptime_ms >= MAX_CATCH_UP_MS && now_ms - arrival_ms >= MAX_HEAD_CLAIM_MS;
             if is_overdue || !has_contact && is_confirmed(*arrival_ms) {
                 self.flagged_ms = self.flagged_ms.max(*arrival_ms);
                 (context.replica).restore_run(
@@ -184,7 +185,8 @@ impl CatchUp {
                 );
             }
         }
-        let quiet_ms = now_ms - (self.changed_ms.max(self.objection_ms)).max(self.contact_start_ms);
+        let quiet_ms =
+            now_ms - (self.changed_ms.max(self.head_claim_ms)).max(self.contact_start_ms);
         if uptime_ms >= CATCH_UP_MS {
             self.transit_ms = self.transit_ms.max(compute_transit_ms(context));
         }
@@ -193,17 +195,17 @@ impl CatchUp {
         }
         let confirmed = self.held_back.extract_if(.., |_, (.., arrival_ms)| {
             let start_ms = self.contact_start_ms.max(*arrival_ms);
-            self.contact_ms - self.contact_start_ms >= OBJECTION_MS && is_confirmed(start_ms)
+            self.contact_ms - self.contact_start_ms >= HEAD_CLAIM_MS && is_confirmed(start_ms)
         });
         for (_, (bundle, run_index, _)) in confirmed {
             (context.replica).release_run(context.time, &bundle, run_index, &mut context.outputs);
         }
     }
 
-    /// Under overload an objector may get no airtime, and late units look silent. So its silence or its
-    /// failure to deliver counts only if most neighbours agree, or if the channel is not congested
-    /// and no silent head is changing.
-    fn is_informed(&mut self, context: &Context, surveyor: &Surveyor) -> bool {
+    /// Under overload a neighbour that claims a newer head may get no airtime, and late units look
+    /// silent. So its silence or its failure to deliver counts only if most neighbours agree, or if the
+    /// channel is not congested and no silent head is changing.
+    fn is_informed(&mut self, context: &Context, link_reporter: &LinkReporter) -> bool {
         let (now_ms, cutoff) = (
             context.now_ms,
             context.timing.get_silence_cutoff(context.time.slot),
@@ -215,7 +217,7 @@ impl CatchUp {
             heads.filter(|head| head.slot < directory.to_unit_cutoff(head.key.unit, cutoff));
         let sum = silent.map(|head| head.slot).sum();
         let is_late_neighbour = |unit| {
-            now_ms - surveyor.get_overheard_ms(unit) < OBJECTION_MS
+            now_ms - link_reporter.get_overheard_ms(unit) < HEAD_CLAIM_MS
                 && context.replica.ledger.get_head_slot(unit, directory) < cutoff
         };
         let is_overloaded = || {
@@ -230,7 +232,7 @@ impl CatchUp {
         if has_changed {
             self.changed_ms = now_ms;
         }
-        self.has_lasting_agreement(now_ms) || now_ms - self.unstable_ms >= MAX_OBJECTION_MS
+        self.has_lasting_agreement(now_ms) || now_ms - self.unstable_ms >= MAX_HEAD_CLAIM_MS
     }
 
     /// After a long disagreement, newer heads may still be some hops away, so the agreement must last longer.
@@ -243,7 +245,7 @@ impl CatchUp {
         }
         self.disagreement_ms.take_if(|[start_ms, end_ms]| {
             let duration_ms = *end_ms - self.contact_start_ms.max(*start_ms);
-            now_ms - *end_ms > (duration_ms - MAX_OBJECTION_MS).clamp(0, MAX_OBJECTION_MS)
+            now_ms - *end_ms > (duration_ms - MAX_HEAD_CLAIM_MS).clamp(0, MAX_HEAD_CLAIM_MS)
         });
         self.disagreement_ms.is_none()
     }
@@ -256,10 +258,11 @@ impl CatchUp {
 
 /// Neighbours that are cut off together agree on old heads, so their agreement says little while a
 /// silent unit is overheard, or a large part of the fleet is silent.
-fn may_be_reconnecting(context: &Context, surveyor: &Surveyor) -> bool {
+fn may_be_reconnecting(context: &Context, link_reporter: &LinkReporter) -> bool {
     let cutoff = context.timing.get_silence_cutoff(context.time.slot);
     let silent = || (context.replica.ledger.iter_heads()).filter(|head| head.slot < cutoff);
-    let is_overheard = |unit| context.now_ms - surveyor.get_overheard_ms(unit) < MAX_OBJECTION_MS;
+    let is_overheard =
+        |unit| context.now_ms - link_reporter.get_overheard_ms(unit) < MAX_HEAD_CLAIM_MS;
     let silent_count = silent().count();
     !context.link.radio.is_overrun(context.now_ms)
         && silent().any(|head| is_overheard(head.key.unit))
@@ -267,11 +270,11 @@ fn may_be_reconnecting(context: &Context, surveyor: &Surveyor) -> bool {
             && 3 * silent_count > context.replica.ledger.iter_heads().count()
 }
 
-/// Returns how long a newer head may need to come from the farthest unit, at `OBJECTION_MS` for each hop.
+/// Returns how long a newer head may need to come from the farthest unit, at `HEAD_CLAIM_MS` for each hop.
 /// Until then the neighbours' agreement says nothing of what that unit holds. Returns 0 if the fixed
 /// timeouts cover that: few hops, or live runs of nearly all units.
 fn compute_transit_ms(context: &Context) -> Ms {
-    let (topology, directory) = (&context.planner.topology, &context.replica.directory);
+    let (topology, directory) = (&context.selector.topology, &context.replica.directory);
     let cutoff = context.timing.get_silence_cutoff(context.time.slot);
     let is_silent = |unit: &UnitId| context.replica.ledger.get_head_slot(*unit, directory) < cutoff;
     let range_m = match topology.drones.is_disjoint(&topology.known) {
@@ -291,7 +294,7 @@ fn compute_transit_ms(context: &Context) -> Ms {
     };
     let is_cut_off = || directory.iter_current().filter(is_silent).count() >= MIN_CUT_OFF_COUNT;
     match range_m > 0.0 && is_deep && is_cut_off() {
-        true => MAX_CATCH_UP_MS.max(hop_count * OBJECTION_MS),
+        true => MAX_CATCH_UP_MS.max(hop_count * HEAD_CLAIM_MS),
         false => 0,
     }
 }

@@ -4,7 +4,7 @@
 //! for `IMPORT_SHARE`, gateways skip runs, and their heads are silent only after a longer time.
 
 use firemesh_dissemination::context::Context;
-use firemesh_dissemination::state::load::{IMPORT_SHARE, estimate_plan_size};
+use firemesh_dissemination::state::load::{IMPORT_SHARE, estimate_forwarder_set_size};
 use firemesh_log::Bundle;
 use firemesh_types::Slot;
 
@@ -12,7 +12,8 @@ use crate::parameters::*;
 
 /// Bounds how long a node waits for the last run of a silent unit, if it has missed the gateway's push.
 const MAX_IMPORT_DELAY_S: f64 = 10.0;
-/// For this long the cadence leaves room for a unit that has stopped arriving, as in an outage of the backhaul.
+/// For this long the signing interval leaves room for a unit that has stopped arriving, as in an outage
+/// of the backhaul.
 const RESERVATION_MS: Ms = 120_000;
 /// Forwarders send by expiry, so this puts imports behind the net's own bundles, and leaves time for repairs.
 const EXTRA_LIFETIME_MS: Ms = 1400;
@@ -25,8 +26,8 @@ pub fn update_import_load(context: &mut Context) -> usize {
     let imported_count = imported.count();
     let local_count = directory.iter_current().count() - imported_count;
     // All nodes of a net must agree on the delay, so it follows the roster and no measurement.
-    let cycle_s =
-        load.get_import_cost_s(imported_count, estimate_plan_size(local_count)) / IMPORT_SHARE;
+    let cycle_s = load.get_import_cost_s(imported_count, estimate_forwarder_set_size(local_count))
+        / IMPORT_SHARE;
     let delay_s = match cycle_s < 1.0 {
         true => 0.0,
         false => cycle_s.ceil().min(MAX_IMPORT_DELAY_S),
@@ -54,11 +55,11 @@ pub fn get_import_lifetime_ms(context: &Context) -> Ms {
     SILENCE_MS + context.replica.directory.import_delay_slot_count as Ms * context.timing.slot_ms
 }
 
-/// Returns the slot whose members forward an imported bundle of `slot`, and its expiry.
+/// Returns the slot whose forwarders forward an imported bundle of `slot`, and its expiry.
 pub fn schedule_import(context: &Context, slot: Slot) -> (Slot, Ms) {
     match LIVE_MS - context.get_slot_age_ms(slot) {
         remaining_ms @ 1.. => (slot, context.now_ms + remaining_ms + EXTRA_LIFETIME_MS),
-        // The plan of its own slot is gone.
+        // The forwarder set of its own slot is gone.
         _ => (context.time.slot, context.now_ms + LIVE_MS),
     }
 }

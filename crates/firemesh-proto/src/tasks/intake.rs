@@ -17,8 +17,8 @@ use crate::tasks::sync::queue_head;
 
 /// A bundle with fewer members is charged to its sender.
 const SMALL_MEMBER_COUNT: usize = 4;
-/// A sender outside the plan pays this many times as much for one.
-const UNPLANNED_COST: f64 = 5.0;
+/// A sender outside the forwarder set pays this many times as much for one.
+const UNSELECTED_COST: f64 = 5.0;
 const OLD_BUNDLE_COST: f64 = 20.0;
 const MAX_WAITING_COUNT: usize = 256;
 /// A certificate is pushed at about the time of its key's first bundle, so it may follow within this time.
@@ -96,7 +96,7 @@ impl Intake {
             return self.add_wrapped_bundle(context, item, bundle, is_useful);
         }
         answer_outdated_runs(context, &item, &bundle);
-        // A forwarder could cut the runs' checkpoints and surveys, or make a bundle that fits no notice
+        // A forwarder could cut the runs' checkpoints and link reports, or make a bundle that fits no notice
         // of evidence. Collectors leave room for that.
         let is_malformed = item.bytes.len() + NOTICE_OVERHEAD_BYTES
             > context.load.get_max_payload()
@@ -118,7 +118,7 @@ impl Intake {
             return;
         }
         context.store.insert(context.now_ms, item.id, &item.bytes);
-        // A rogue can send overheard uplinks ahead of their collector, and every member would forward both.
+        // A rogue can send overheard uplinks ahead of their collector, and every forwarder would forward both.
         let delay_ms = SMALL_BUNDLE_AGE_MS - context.get_slot_age_ms(bundle.slot());
         let round = context.timing.to_round(bundle.slot());
         if is_useful
@@ -129,7 +129,7 @@ impl Intake {
             && self.deferred.len() < MAX_WAITING_COUNT
             && item
                 .sender
-                .is_some_and(|unit| !context.planner.is_member(unit, round))
+                .is_some_and(|unit| !context.selector.is_forwarder(unit, round))
         {
             self.deferred.push((item, context.now_ms + delay_ms));
         } else if is_useful {
@@ -221,7 +221,7 @@ impl Intake {
         let Some((_, first)) = self.pending.first().filter(|_| self.verifying.is_empty()) else {
             return;
         };
-        let wait_ms = if context.is_member() || self.is_complete {
+        let wait_ms = if context.is_forwarder() || self.is_complete {
             0
         } else if context.is_advertising() {
             SHORT_VERIFY_BATCH_MS
@@ -383,7 +383,7 @@ fn has_useful_run(context: &Context, bundle: &Bundle) -> bool {
             _ if is_useful_report(context, run) => true,
             Comparison::Known => false,
             Comparison::New => true,
-            Comparison::Rival => context
+            Comparison::Conflicting => context
                 .replica
                 .directory
                 .get_proof(run.certificate.key)
@@ -391,7 +391,7 @@ fn has_useful_run(context: &Context, bundle: &Bundle) -> bool {
         })
 }
 
-/// A rogue could send each overheard uplink as a bundle, which members would have to forward, or
+/// A rogue could send each overheard uplink as a bundle, which forwarders would have to forward, or
 /// bundles that the ledger has forgotten, which would fill the history.
 fn pay_for_bundle(context: &mut Context, item: &Received, bundle: &Bundle) -> bool {
     let Some(sender) = item.sender else {
@@ -410,10 +410,10 @@ fn pay_for_bundle(context: &mut Context, item: &Received, bundle: &Bundle) -> bo
         OLD_BUNDLE_COST
     } else if bundle.runs().len() >= SMALL_MEMBER_COUNT {
         return true;
-    } else if context.planner.is_planned(sender, context.get_round()) {
+    } else if context.selector.is_selected(sender, context.get_round()) {
         1.0
     } else {
-        UNPLANNED_COST
+        UNSELECTED_COST
     };
     pay_sender(context, sender, cost)
 }

@@ -2,7 +2,7 @@
 
 use firemesh_dissemination::context::Context;
 use firemesh_dissemination::rounds::RoundTiming;
-use firemesh_dissemination::tasks::surveyor::Surveyor;
+use firemesh_dissemination::tasks::link_reporter::LinkReporter;
 use firemesh_dissemination::wire::broadcast::{Digest, MAX_DIGEST_ITEM_COUNT};
 use firemesh_link::budget::Budget;
 use firemesh_types::UnitId;
@@ -77,7 +77,7 @@ impl Default for LiveVolunteer {
 
 impl LiveVolunteer {
     pub fn observe_digest(&mut self, context: &mut Context, sender: UnitId, digest: &Digest) {
-        if !context.planner.is_planned(sender, context.get_round()) {
+        if !context.selector.is_selected(sender, context.get_round()) {
             // Another volunteer is at work.
             self.0.attempt = 0;
         }
@@ -91,8 +91,8 @@ impl LiveVolunteer {
     }
 
     /// A neighbour that is overheard and not in the picture has no path to this node's part of the mesh.
-    pub fn look_for_unconnected(&mut self, context: &mut Context, surveyor: &Surveyor) {
-        // The plan is then several slots old, and a gap in it must be found within this slot.
+    pub fn look_for_unconnected(&mut self, context: &mut Context, link_reporter: &LinkReporter) {
+        // The forwarder set is then several slots old, and a gap in it must be found within this slot.
         if context.timing.has_long_slots()
             && !context.is_congested()
             && context.draw_contention(LONG_SLOT_ATTEMPT)
@@ -107,10 +107,10 @@ impl LiveVolunteer {
                 .saturating_sub(context.timing.count_slots(LIVE_MS)),
         );
         let is_unconnected = |unit: UnitId| {
-            context.now_ms - surveyor.get_overheard_ms(unit) < context.timing.slot_ms
+            context.now_ms - link_reporter.get_overheard_ms(unit) < context.timing.slot_ms
                 && context.replica.ledger.get_head_slot(unit, directory) < oldest_slot
         };
-        // The digest of a node that hears no member shows its neighbours what it lacks.
+        // The digest of a node that hears no forwarder shows its neighbours what it lacks.
         let is_uncovered =
             (UNCOVERED_MS..LIVE_MS).contains(&(context.now_ms - context.peers.heard_ms));
         if !is_uncovered && !directory.iter_current().any(is_unconnected) {
@@ -118,9 +118,9 @@ impl LiveVolunteer {
         }
         // A node without a position has no neighbours in the picture, and is none to others. Its
         // digests make it known as a collector, and theirs give it the time.
-        if context.planner.neighbour_count > 0
+        if context.selector.neighbour_count > 0
             || context.get_uptime_ms() >= UNLOCATED_MS && {
-                let overheard_count = surveyor.list_overheard(context).len();
+                let overheard_count = link_reporter.list_overheard(context).len();
                 overheard_count > 0 && context.rng.random_range(0..overheard_count) == 0
             }
         {

@@ -28,7 +28,7 @@ pub struct NearUnits {
     is_verifying: bool,
     pacer: VerificationPacer,
     failure_budget: Budget,
-    /// The runs that are shown. They stay out of the ledger while they are live, because a member
+    /// The runs that are shown. They stay out of the ledger while they are live, because a forwarder
     /// forwards no bundle of known runs.
     shown: Vec<(VerifiedBundle, Received)>,
 }
@@ -47,8 +47,8 @@ impl NearUnits {
             true => (LOCAL_RANGE_M, OVERLOADED_CHECK_AGE_MS),
             false => (DIRECT_RANGE_M, DIRECT_CHECK_AGE_MS),
         };
-        // While the mesh is thinning, a new unit enters the plans' snapshot late.
-        let distance_m = context.planner.get_distance_m(own_unit, origin);
+        // While the mesh is thinning, a new unit enters the forwarder sets' snapshot late.
+        let distance_m = context.selector.get_distance_m(own_unit, origin);
         if distance_m.map_or(!context.timing.is_thinning(), |distance_m| {
             distance_m > range_m
         }) || context.link.radio.is_overrun(context.now_ms)
@@ -74,7 +74,7 @@ impl NearUnits {
         {
             return None;
         }
-        let drones = &context.planner.topology.drones;
+        let drones = &context.selector.topology.drones;
         let delay_ms =
             match drones.contains(own_unit.to_index()) && drones.contains(origin.to_index()) {
                 true => 0,
@@ -106,7 +106,7 @@ impl NearUnits {
     pub fn poll(&mut self, context: &mut Context, acceptance: &mut Acceptance) {
         let expired = (self.shown).extract_if(.., |(bundle, _)| {
             context.get_slot_age_ms(bundle.slot()) >= LIVE_MS
-                || context.replica.ledger.compare_run(&bundle.runs()[0]) == Comparison::Rival
+                || context.replica.ledger.compare_run(&bundle.runs()[0]) == Comparison::Conflicting
         });
         for (bundle, item) in Vec::from_iter(expired) {
             if !is_known(context, &bundle) {
@@ -159,7 +159,7 @@ impl NearUnits {
             // An overheard uplink says nothing of a path through the mesh.
             (context.replica.history).add_coverage(
                 &bundle,
-                context.load.cadence,
+                context.load.signing_interval,
                 false,
                 &context.replica.directory,
             );

@@ -78,7 +78,7 @@ impl Reachability {
         }
     }
 
-    /// `frame` is a new uplink. Its backup's tag follows the plan, and shows nothing of what `origin` hears.
+    /// `frame` is a new uplink. Its backup's tag follows the forwarder set, and shows nothing of what `origin` hears.
     pub fn observe_uplink(&mut self, context: &mut Context, origin: UnitId, frame: &[u8]) {
         if let Some(uplink) = Uplink::decode(frame, context.time.slot)
             && (context.get_receive_key(origin)).is_some_and(|key| uplink.find_tag(&key) == Some(0))

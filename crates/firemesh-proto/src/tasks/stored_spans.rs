@@ -72,10 +72,10 @@ mod tests {
     use crate::tasks::acceptance::{Acceptance, Source};
 
     fn sign_run(signer: &Identity, slot: Slot, checkpoint: Option<Checkpoint>) -> Bundle {
-        let (certificate, survey) = (signer.certificate.clone(), None);
+        let (certificate, link_report) = (signer.certificate.clone(), None);
         let preamble = Preamble {
             checkpoint,
-            survey,
+            link_report,
             ..Preamble::default()
         }
         .into_boxed();

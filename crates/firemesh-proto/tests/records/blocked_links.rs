@@ -30,7 +30,7 @@ fn divide_mesh(mesh: &mut Mesh) {
     mesh.links.push([half - 1, half]);
 }
 
-/// Leaves each node the links to the previous and the next, and lets the plans follow.
+/// Leaves each node the links to the previous and the next, and lets the forwarder sets follow.
 fn form_chain(mesh: &mut Mesh) {
     for (index, node) in mesh.nodes.iter_mut().enumerate() {
         node.partition = index as u8;

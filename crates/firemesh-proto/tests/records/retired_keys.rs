@@ -89,7 +89,7 @@ fn neighbours_report_two_first_certificates_for_one_id() {
         let backup = Authority::decode(&mesh.authority.encode()).unwrap();
         let first = mesh.enroll_units(1);
         mesh.authority = backup;
-        // The later unit has no rival, and spreads as usual.
+        // The later unit has no competitor, and spreads as usual.
         let second = mesh.enroll_units(2);
         mesh.nodes.truncate(2);
         mesh.nodes[1].partition = 1;

@@ -1,7 +1,7 @@
 //! Property tests of the pure parts of the rotating protocol.
 
+mod forwarder_set;
 mod parity;
-mod plan;
 mod wire;
 
 use proptest::test_runner::{Config, RngSeed};

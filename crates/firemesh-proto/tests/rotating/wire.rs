@@ -91,7 +91,7 @@ prop_compose! {
 prop_compose! {
     fn generate_broadcast()(
         duty_mask in 0..16u8,
-        cadence in 1..=8u8,
+        signing_interval in 1..=8u8,
         [is_busy, is_flooded, is_probe] in any::<[bool; 3]>(),
         polls in vec(generate_poll(), 0..=3),
         receipts in vec((generate_unit(), any::<u16>(), any::<u16>()), 0..=7),
@@ -103,7 +103,7 @@ prop_compose! {
         Broadcast {
             time_ms: NOW_MS,
             duty_mask,
-            cadence,
+            signing_interval,
             is_busy,
             is_flooded,
             uptime_ms: sensor_reports as u16,

@@ -377,7 +377,7 @@ impl MessageAuthor {
     }
 }
 
-/// Returns the lowest serial that beats each rival: any key's for a subject, and else those of `key`.
+/// Returns the lowest serial that beats each competitor: any key's for a subject, and else those of `key`.
 fn list_next_serials(store: &MessageStore, key: KeyId) -> BTreeMap<(Class, Option<UnitId>), u64> {
     let mut serials = BTreeMap::new();
     for message in store.iter_entries().map(Entry::get_message) {

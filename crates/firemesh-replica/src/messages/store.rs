@@ -429,7 +429,7 @@ impl MessageStore {
             || is_void(&entry)
             || context.is_expired(entry.get_message())
             || self
-                .iter_rivals(&entry)
+                .iter_competitors(&entry)
                 .any(|held| self.covers(held, &entry))
         {
             return false;
@@ -460,7 +460,7 @@ impl MessageStore {
     }
 
     /// Returns the held answers that may cover `entry`.
-    fn iter_rivals(&self, entry: &Entry) -> impl Iterator<Item = &Entry> {
+    fn iter_competitors(&self, entry: &Entry) -> impl Iterator<Item = &Entry> {
         let Message { key, body, .. } = entry.get_message();
         let target = body.get_target();
         let issuer = target.and_then(|id| self.get_issuer(id));
@@ -480,8 +480,10 @@ impl MessageStore {
         let Message { key, body, .. } = self.entries[&id].get_message();
         let unit = matches!(body, MessageBody::Receipt { .. }).then_some(key.unit);
         let answers = self.iter_answers(body.get_target().unwrap_or(id), unit);
-        let covered =
-            answers.filter(|entry| self.iter_rivals(entry).any(|held| self.covers(held, entry)));
+        let covered = answers.filter(|entry| {
+            self.iter_competitors(entry)
+                .any(|held| self.covers(held, entry))
+        });
         covered.map(|entry| entry.get_message().id).collect()
     }
 

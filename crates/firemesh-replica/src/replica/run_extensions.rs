@@ -10,14 +10,14 @@ pub fn report_health(run: &Run, outputs: &mut Vec<Output>) {
     if let Some(preamble) = &run.preamble
         && let Some(health) = preamble.extension.health
     {
-        let survey = preamble.survey.clone().unwrap_or_default();
+        let link_report = preamble.link_report.clone().unwrap_or_default();
         let report = HealthReport {
             key: run.certificate.key,
             sequence: run.updates[0].slot(),
             health,
             net: run.certificate.net.clone(),
-            range_codes: survey.range_codes,
-            unheard: survey.unheard,
+            range_codes: link_report.range_codes,
+            unheard: link_report.unheard,
         };
         outputs.push(Output::Feed(FeedEvent::HealthReported(Box::new(report))));
     }

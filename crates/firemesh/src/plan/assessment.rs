@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 
 use anyhow::ensure;
+use firemesh_dissemination::forwarder_set::{Graph, Topology};
 use firemesh_dissemination::parameters::CLASS_COUNT;
-use firemesh_dissemination::plan::{Graph, Topology};
 use firemesh_dissemination::state::load::predict_load;
-use firemesh_dissemination::state::planner::{decode_range, encode_range};
+use firemesh_dissemination::state::selector::{decode_range, encode_range};
 use firemesh_types::UnitKind;
 use serde::Serialize;
 
@@ -106,7 +106,7 @@ fn assess_sites(
     for index in topology.known.ones() {
         estimate.known.set(index, units[index].1.is_origin());
     }
-    let plans = Vec::from_iter((0..CLASS_COUNT).map(|round| estimate.compute_plan(round)));
+    let plans = Vec::from_iter((0..CLASS_COUNT).map(|round| estimate.compute_forwarders(round)));
     let forwarder_count =
         plans.iter().map(|plan| plan.count_ones(..)).sum::<usize>() as f64 / plans.len() as f64;
     let origin_count = estimate.known.count_ones(..);
@@ -121,7 +121,7 @@ fn assess_sites(
         sites: sites.iter().map(|(name, _)| name.clone()).collect(),
         forwarder_count,
         hop_count: (plans.iter().map(|plan| graph.compute_diameter(plan)).max()).unwrap_or(0),
-        fixes_per_signature: load.cadence,
+        fixes_per_signature: load.signing_interval,
         load_fraction: load.share,
         is_past_capacity: load.is_past_capacity,
         cut_off_units: list_names(&mut topology.known.difference(&main_part)),

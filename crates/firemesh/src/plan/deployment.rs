@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
-use firemesh_dissemination::plan::{Graph, Topology};
+use firemesh_dissemination::forwarder_set::{Graph, Topology};
 use firemesh_harness::fleet::{format_callsign, to_certified_kind};
 use firemesh_harness::layout::{build_topology, iter_unit_groups};
 use firemesh_harness::scenario::{Group, Scenario};

@@ -159,10 +159,10 @@ pub fn create_log(identity: &Identity, run_count: usize) -> Vec<Run> {
                 digest: Checkpoint::compute_digest(&std::mem::take(&mut span_hashes)),
             }),
         };
-        let survey = checkpoint.map(|_| Survey::default());
+        let link_report = checkpoint.map(|_| LinkReport::default());
         let preamble = Preamble {
             checkpoint,
-            survey,
+            link_report,
             ..Preamble::default()
         }
         .into_boxed();

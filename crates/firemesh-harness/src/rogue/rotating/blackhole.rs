@@ -1,4 +1,4 @@
-//! `blackhole`: a member of every plan that acknowledges every origin, claims to be sending every
+//! `blackhole`: a forwarder of every round that acknowledges every origin, claims to be sending every
 //! bundle, and sends only its own run.
 
 use std::time::Duration;
@@ -43,7 +43,7 @@ impl Blackhole {
             self.own_runs.find_new_run(context, output),
         );
         let (broadcast, tags) = decode_broadcast(context, frame)?;
-        // A silent unit would leave the plans.
+        // A silent unit would leave the forwarder sets.
         let own_item = own_run.map(|run| encode_item(&sign_run(&context.boot.identity, run)));
         let mut broadcast = Broadcast {
             items: own_item.as_deref().into_iter().collect(),

@@ -1,4 +1,4 @@
-//! `censor`: a member of every plan that tells two stories under the same stamps.
+//! `censor`: a forwarder of every round that tells two stories under the same stamps.
 //!
 //! The victims get the honest frames. Everyone else gets each bundle summed again without the
 //! victims if the rogue has the other members' uplinks, and otherwise only a claim that it was sent.

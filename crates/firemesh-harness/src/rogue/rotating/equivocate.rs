@@ -71,9 +71,9 @@ impl Equivocate {
             Phase::Waiting if self.is_across_partition => {
                 let near_units = context.situation.honest_neighbours.clone();
                 if !near_units.is_empty() && !far_units.is_empty() {
-                    let rival = self.extend_far_chain(context, &genuine, None);
+                    let conflicting = self.extend_far_chain(context, &genuine, None);
                     self.sender.add_branch(
-                        sign_false_run(context, rival),
+                        sign_false_run(context, conflicting),
                         far_units,
                         CONFLICT_COPY_COUNT,
                     );
@@ -88,9 +88,12 @@ impl Equivocate {
                 let Some([first, second]) = context.split_neighbours(self.audience_count) else {
                     return;
                 };
-                let rival = displace_run(&genuine, genuine.preamble.clone());
-                self.sender
-                    .add_branch(sign_false_run(context, rival), second, CONFLICT_COPY_COUNT);
+                let conflicting = displace_run(&genuine, genuine.preamble.clone());
+                self.sender.add_branch(
+                    sign_false_run(context, conflicting),
+                    second,
+                    CONFLICT_COPY_COUNT,
+                );
                 self.sender
                     .add_branch(sign_run(&identity, genuine), first, CONFLICT_COPY_COUNT);
                 if self.audience_count.is_none() {
@@ -109,9 +112,12 @@ impl Equivocate {
             }
             Phase::Extending(head_slot, hash) => {
                 let previous_hash = (head_slot + 1 == genuine.updates[0].slot()).then_some(hash);
-                let rival = self.extend_far_chain(context, &genuine, previous_hash);
-                self.sender
-                    .add_branch(sign_false_run(context, rival), far_units, CHAIN_COPY_COUNT);
+                let conflicting = self.extend_far_chain(context, &genuine, previous_hash);
+                self.sender.add_branch(
+                    sign_false_run(context, conflicting),
+                    far_units,
+                    CHAIN_COPY_COUNT,
+                );
             }
             Phase::Splicing | Phase::Rejoining if far_units.is_empty() => self.phase = Phase::Done,
             Phase::Splicing if genuine.get_checkpoint().is_some() => self.phase = Phase::Rejoining,
@@ -136,9 +142,9 @@ impl Equivocate {
             None,
             Vec::new(),
         );
-        let rival = displace_run(genuine, self.far_checkpoints.clone_preamble());
-        self.phase = Phase::Extending(rival.head().slot(), *rival.head().hash());
-        rival
+        let conflicting = displace_run(genuine, self.far_checkpoints.clone_preamble());
+        self.phase = Phase::Extending(conflicting.head().slot(), *conflicting.head().hash());
+        conflicting
     }
 }
 

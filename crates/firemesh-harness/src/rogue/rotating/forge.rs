@@ -1,4 +1,4 @@
-//! `forge`: a member that sends altered positions, and false proofs against honest nodes.
+//! `forge`: a forwarder that sends altered positions, and false proofs against honest nodes.
 //!
 //! Every forgery is well formed and is built from real signatures, so only a signature check or
 //! the test for a conflict can reject it.
@@ -89,12 +89,12 @@ fn forge_items(context: &mut Context, bundles: &VecDeque<Bundle>) -> Option<Vec<
             encode_item(&sign_run(&identity, displace_run(&next, None)))
         }
         3 => {
-            let rival = sign_run(&identity, displace_run(victim, None));
+            let conflicting = sign_run(&identity, displace_run(victim, None));
             encode_notice(
                 &identity,
                 slot,
                 NoticeKind::Evidence,
-                &encode_bundle(&rival),
+                &encode_bundle(&conflicting),
             )
         }
         _ => {

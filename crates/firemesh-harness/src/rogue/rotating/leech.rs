@@ -1,4 +1,4 @@
-//! `leech`: lies in requests, digests, notices, uplinks, names and surveys, so that honest nodes spend airtime.
+//! `leech`: lies in requests, digests, notices, uplinks, names and link reports, so that honest nodes spend airtime.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! `flood_messages`: a member that signs ever newer messages of every kind that its key may send.
+//! `flood_messages`: a forwarder that signs ever newer messages of every kind that its key may send.
 //!
 //! Each is valid and displaces an earlier one, so a node that has no limit floods them all. None is
 //! forged, because a node would then ignore the sender.

@@ -1,4 +1,4 @@
-//! `pollute`: a member that corrupts parity and aggregates, in its own name and in honest ones.
+//! `pollute`: a forwarder that corrupts parity and aggregates, in its own name and in honest ones.
 //!
 //! A node ignores a sender that it has caught. So half of the neighbours get what can be traced
 //! to the rogue, and the others go on accepting its valid bundles of one member each.

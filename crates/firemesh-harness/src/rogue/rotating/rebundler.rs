@@ -30,7 +30,7 @@ impl Rebundler {
     }
 
     /// Once in each slot, sends `audience` a bundle of runs that are cut to their signed update. That
-    /// strips checkpoints and surveys, and may exceed a frame.
+    /// strips checkpoints and link reports, and may exceed a frame.
     pub fn poll(
         &mut self,
         context: &mut Context,

@@ -1,9 +1,9 @@
-//! False positions and link surveys, which every node feeds into its plan.
+//! False positions and link reports, which every node feeds into its forwarder set.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_log::{MAX_UNHEARD_COUNT, Survey};
+use firemesh_log::{LinkReport, MAX_UNHEARD_COUNT};
 use firemesh_proto::Output;
 use firemesh_types::{COORDINATE_STEPS_PER_DEGREE, FeedEvent, Monotonic, UnitId};
 use rand::Rng;
@@ -23,11 +23,11 @@ const DISTANT_RATIO: f64 = 1.5;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Lie {
     /// Claims the position with the most crews in range, the longest ranges and no blocked link,
-    /// so that plans rely on the rogue.
+    /// so that forwarder sets rely on the rogue.
     Central,
     /// Claims to be far away, so that every node that hears it measures too long a range.
     Distant,
-    /// Claims the shortest ranges and no link to any member, so that plans grow.
+    /// Claims the shortest ranges and no link to any forwarder, so that forwarder sets grow.
     Deaf,
 }
 
@@ -75,18 +75,18 @@ impl Steering {
             return;
         }
         self.next_lie_at = Some(context.now + LIE_INTERVAL);
-        let mut survey = Survey {
+        let mut link_report = LinkReport {
             range_codes: [u8::MAX; 2],
             unheard: Vec::new(),
         };
         if self.lie == Lie::Deaf {
-            survey.range_codes = [1; 2];
-            survey.unheard = observer.draw_units(context, MAX_UNHEARD_COUNT);
-            survey.unheard.sort_unstable();
+            link_report.range_codes = [1; 2];
+            link_report.unheard = observer.draw_units(context, MAX_UNHEARD_COUNT);
+            link_report.unheard.sort_unstable();
         } else if context.false_position.is_none() {
             context.false_position = self.choose_position(context);
         }
-        context.false_survey = Some(survey);
+        context.false_link_report = Some(link_report);
     }
 
     fn choose_position(&self, context: &mut Context) -> Option<[f64; 2]> {

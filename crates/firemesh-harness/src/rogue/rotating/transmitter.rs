@@ -19,7 +19,7 @@ use super::frames::{decode_broadcast, get_frame};
 use crate::rogue::Audience;
 use crate::rogue::behavior::Context;
 
-/// Claims membership in every round's plan.
+/// Claims to be a forwarder in every round.
 pub const EVERY_DUTY: u8 = 0b1111;
 const KEPT_ITEM_COUNT: usize = 256;
 
@@ -32,7 +32,7 @@ pub struct Transmitter {
     sent_items: VecDeque<(ItemId, Vec<u8>)>,
 }
 
-/// Returns a broadcast of `items` by a member of every plan.
+/// Returns a broadcast of `items` by a forwarder of every round.
 pub fn build_broadcast<'a>(context: &Context, items: Vec<&'a [u8]>) -> Broadcast<'a> {
     Broadcast {
         time_ms: context.get_unix_ms(),

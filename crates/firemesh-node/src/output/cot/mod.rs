@@ -228,8 +228,8 @@ impl EventSource {
                 read_output_time_ms(state),
             )
         });
-        let rivals = tracks.chunk_by(|left, right| left.0.address == right.0.address);
-        (rivals.flat_map(|tracks| tracks.iter().enumerate()))
+        let competitors = tracks.chunk_by(|left, right| left.0.address == right.0.address);
+        (competitors.flat_map(|tracks| tracks.iter().enumerate()))
             .map(|(rank, (track, reporter))| {
                 self.style.encode_adsb_track(track, rank, reporter, now_ms)
             })

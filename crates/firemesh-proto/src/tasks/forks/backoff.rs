@@ -4,7 +4,7 @@
 //! If none has published after two steps, the number of other nodes that do doubles with each step.
 
 use firemesh_dissemination::context::Context;
-use firemesh_dissemination::plan::compute_rendezvous_hash;
+use firemesh_dissemination::forwarder_set::compute_rendezvous_hash;
 use firemesh_types::Slot;
 use rand::Rng;
 
@@ -90,7 +90,7 @@ fn is_own_step(context: &Context, step_ms: Ms) -> bool {
 
 /// Returns true at one forwarder of the current round for each `turn`.
 pub fn is_chosen_forwarder(context: &Context, turn: u64) -> bool {
-    let forwarders = context.planner.iter_members(context.get_round());
+    let forwarders = context.selector.iter_forwarders(context.get_round());
     forwarders.min_by_key(|unit| compute_rendezvous_hash(turn, unit.to_index()))
         == Some(context.get_own_unit())
 }

@@ -92,7 +92,7 @@ impl EvidenceQueue {
             let round = context.timing.to_round(header.slot);
             // Under heavy loss a collector has few runs besides its own.
             let is_collected = (item.sender)
-                .is_some_and(|unit| context.planner.is_member(unit, round))
+                .is_some_and(|unit| context.selector.is_forwarder(unit, round))
                 && (header.keys.len() > 1 || is_lossy);
             let has_senders_run = header.keys.iter().any(|key| Some(key.unit) == item.sender);
             // A lost run looks alike, and a large fleet loses a few each second.
@@ -104,10 +104,10 @@ impl EvidenceQueue {
             // A rogue can add overheard runs to its own. At a start the nodes' forwarder sets differ.
             let is_affordable = is_airtime_idle(context)
                 && context.now_ms - context.joined_ms >= STARTUP_MS
-                && (item.sender).is_some_and(|unit| !context.planner.is_planned(unit, round));
+                && (item.sender).is_some_and(|unit| !context.selector.is_selected(unit, round));
             (is_small || is_affordable)
                 && context.get_slot_age_ms(header.slot) < LIVE_MS
-                && !context.planner.is_on_duty(header.slot)
+                && !context.selector.is_on_duty(header.slot)
         }) && self.unwitnessed.len() < MAX_UNWITNESSED_COUNT;
         self.unwitnessed
             .extend(is_suspect.then_some((item, context.now_ms)));

@@ -177,9 +177,10 @@ impl InventorySchedule {
     /// Returns whether work remains.
     pub fn poll(&mut self, context: &mut Context, notices: &mut Notices) -> bool {
         (self.gap_slots).retain(|_, gap_slot| context.now_ms < gap_slot.active_ms.end);
-        let is_calm_forwarder = context.is_member() && !context.is_congested();
+        let is_uncongested_forwarder = context.is_forwarder() && !context.is_congested();
         let mut ready = (self.gap_slots.iter()).filter(|(_, gap_slot)| {
-            gap_slot.active_ms.start <= context.now_ms && (gap_slot.is_urgent || is_calm_forwarder)
+            gap_slot.active_ms.start <= context.now_ms
+                && (gap_slot.is_urgent || is_uncongested_forwarder)
         });
         let first = ready.next().map(|(slot, _)| *slot);
         let last = ready.next_back().map(|(slot, _)| *slot).or(first);
@@ -216,7 +217,7 @@ impl InventorySchedule {
     ) -> [Request; 2] {
         let (history, coverage) = (&context.replica.history, &inventory.coverage);
         let overlap = history.coverage.compare_coverage(coverage);
-        let is_from_forwarder = (context.planner).is_planned(notice.author, context.get_round());
+        let is_from_forwarder = (context.selector).is_selected(notice.author, context.get_round());
         let [mut urgent, mut background] = [Vec::new(), Vec::new()];
         let mut equal_slots = BTreeSet::new();
         // Each held bundle is hashed, so the list counts only if it covers few.

@@ -173,7 +173,7 @@ impl Notices {
         tracing::debug!(?kind, length, count, "notice published");
         // The other nodes charge the same, and would drop a notice beyond this budget.
         self.charge_author(context, context.get_own_unit(), kind, length);
-        if !context.is_member() {
+        if !context.is_forwarder() {
             context.advertise_for(VOLUNTEER_MS);
         }
         context.published_ms = context.now_ms;
@@ -267,7 +267,7 @@ pub fn is_airtime_scarce(context: &Context) -> bool {
 
 /// Returns the airtime in which every forwarder sends `length` bytes once.
 pub fn compute_airtime_s(context: &Context, length: usize) -> f64 {
-    context.load.get_cost(length + OVERHEAD_BYTES) * context.load.plan_size
+    context.load.get_cost(length + OVERHEAD_BYTES) * context.load.forwarder_set_size
         / context.load.get_bytes_per_s()
 }
 
@@ -287,7 +287,7 @@ fn forward_notice(context: &mut Context, item: &Received, slot: Slot) {
             is_pushed: false,
         });
     }
-    if item.sender.is_none() || context.planner.is_on_duty(slot) {
+    if item.sender.is_none() || context.selector.is_on_duty(slot) {
         context.push_item(item.id, item.sender.is_none());
     }
 }

@@ -24,13 +24,14 @@ const COPY_RATE_HZ: f64 = 0.1;
 const COPY_BURST_COUNT: f64 = 4.0;
 const MIN_COPY_BYTES: usize = 3000;
 /// A unit that asks all holders together more often than this rate and burst gets one record from a
-/// member, at the last rate.
+/// forwarder, at the last rate.
 const OCCASIONAL_RATE_HZ: f64 = 2.0;
 const OCCASIONAL_BURST_COUNT: f64 = 12.0;
 const RATIONED_RATE_HZ: f64 = 1.0;
 /// An answer of at most this many certificates is urgent.
 const MAX_AWAITED_COUNT: usize = 16;
-/// Of one unit's statuses under a retired key, this rate and burst are answered, this far apart on a calm channel.
+/// Of one unit's statuses under a retired key, this rate and burst are answered, this far apart on an
+/// uncongested channel.
 const RETIREMENT_RATE_HZ: f64 = 0.1;
 const RETIREMENT_BURST_COUNT: f64 = 10.0;
 const RETIREMENT_INTERVAL_MS: f64 = 500.0;
@@ -87,7 +88,7 @@ impl Answers {
         if !self.is_frequent(unit) || context.load.get_answer_rate() >= 1.0 {
             return usize::MAX;
         }
-        let is_answered = context.is_member()
+        let is_answered = context.is_forwarder()
             && (self.request_budgets.get_mut(&unit))
                 .is_some_and(|[_, ration_budget]| ration_budget.try_spend(context.time.now, 1.0));
         is_answered.into()
@@ -208,7 +209,7 @@ impl Answers {
         }
         // Nodes that restart together have no picture to count each other in.
         let node_count =
-            (context.planner.neighbour_count).max(context.peers.count_heard(now_ms, ROUND_MS));
+            (context.selector.neighbour_count).max(context.peers.count_heard(now_ms, ROUND_MS));
         let is_selected = contention.draw(now_ms, 2, node_count, &mut context.rng);
         // An answer about a retirement has no deadline.
         let is_urgent = records.is_empty() && epoch < u16::MAX;
@@ -219,7 +220,7 @@ impl Answers {
             self.selected_until_ms = now_ms + SELECTION_MS;
         }
         if (is_selected
-            || is_urgent && context.is_member()
+            || is_urgent && context.is_forwarder()
             || records.is_empty() && now_ms < self.selected_until_ms)
             && sender.has_airtime(context, is_urgent && !is_repeat)
         {

@@ -92,7 +92,7 @@ impl Introduction {
         // A forwarder collects its own runs, so their outcome does not tell whether others know its key.
         let (replica, roster_key) = (&context.replica, context.replica.get_own_key());
         if replica.ledger.get_head(roster_key.unit).is_none()
-            || context.is_member() && replica.is_own_certificate_new()
+            || context.is_forwarder() && replica.is_own_certificate_new()
         {
             self.doubt_ms = context.now_ms;
         }

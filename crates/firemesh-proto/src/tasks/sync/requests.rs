@@ -46,7 +46,7 @@ pub struct Requests {
 /// While silent units return, other heads that look silent are about to be superseded.
 pub fn may_reconcile_heads(context: &Context) -> bool {
     !context.convergence.is_active(context.now_ms)
-        && (context.load.congestion < MAX_HEAD_CONGESTION[usize::from(context.is_member())]
+        && (context.load.congestion < MAX_HEAD_CONGESTION[usize::from(context.is_forwarder())]
             || is_channel_idle(context))
 }
 
@@ -61,7 +61,7 @@ impl Requests {
         slot: Option<Slot>,
     ) -> bool {
         let (now_ms, mut is_stalled) = (context.now_ms, false);
-        let role = (context.is_member(), context.planner.neighbour_count);
+        let role = (context.is_forwarder(), context.selector.neighbour_count);
         self.exchange.observe_summary(now_ms, holder, orderings);
         for collection in Collection::ALL {
             if orderings[collection as usize].is_eq()
@@ -140,7 +140,7 @@ impl Requests {
         if !behind.any(|collection| exchange.is_common(now_ms, collection, Ordering::Less)) {
             self.volunteer_contention.reset();
         }
-        let node_count = context.planner.neighbour_count;
+        let node_count = context.selector.neighbour_count;
         if is_only_holder
             || (self.volunteer_contention).draw(now_ms, 1, node_count, &mut context.rng)
                 && context.try_spend_share(
@@ -165,7 +165,7 @@ impl Requests {
         // and few nodes send a large one.
         let is_awaited = (context.peers.get(holder)).is_some_and(|peer| peer.unknown_key.is_some());
         let seeks_conflict = self.exchange.get_failure_count(holder, collection) % 2.0 >= 1.0
-            && (context.is_member() || context.draw_contention(3))
+            && (context.is_forwarder() || context.draw_contention(3))
             || context.replica.directory.get_unit_count() <= MAX_FILTERED_UNIT_COUNT && !is_awaited;
         match collection {
             Collection::Heads => {

@@ -86,7 +86,7 @@ struct Queued {
 
 /// What a node that has just started receives is new to no other node.
 pub fn is_forwarder(context: &Context) -> bool {
-    context.is_member() && context.may_relay && context.get_uptime_ms() >= CATCH_UP_MS
+    context.is_forwarder() && context.may_relay && context.get_uptime_ms() >= CATCH_UP_MS
 }
 
 /// Queues the unit's report under a retired key, or else its head.
@@ -286,7 +286,7 @@ impl Sender {
         let is_paused = context.convergence.is_active(now_ms);
         (self.queue)
             .retain(|queued| now_ms < queued.expiry_ms && !(is_paused && queued.rank == HEAD_RANK));
-        let rate = context.load.get_member_rate(PUSH_SHARE);
+        let rate = context.load.get_forwarder_rate(PUSH_SHARE);
         self.push_budget.set_rate(rate, rate * PUSH_BURST_S);
         loop {
             let has_answer_airtime = self.has_airtime(context, true)
@@ -336,7 +336,7 @@ impl Sender {
         let (replica, now_ms) = (&context.replica, context.now_ms);
         let pushed_rank = (self.queue.iter().find(|queued| !queued.is_answer))
             .map_or(u32::MAX, |queued| queued.rank);
-        let is_on_duty = is_forwarder(context) && context.planner.is_on_duty(context.time.slot);
+        let is_on_duty = is_forwarder(context) && context.selector.is_on_duty(context.time.slot);
         self.backlog.retain(|_, expiry_ms| now_ms < *expiry_ms);
         let is_ready = |&(&(rank, _, id), &expiry_ms): &(&Order, &Ms)| {
             (is_on_duty || expiry_ms == Ms::MAX)
@@ -379,7 +379,7 @@ impl Sender {
         self.repeat_count += u32::from(!is_slow);
         let (is_deaf, node_count) = (
             now_ms - self.digest_ms > ROUND_MS,
-            context.planner.neighbour_count,
+            context.selector.neighbour_count,
         );
         if is_slow && !is_deaf {
             return;

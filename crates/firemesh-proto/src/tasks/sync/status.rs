@@ -189,11 +189,11 @@ impl StatusSender {
         // A node on another key still gets its neighbours' frames in each fallback window, or unreadable
         // ones. In a blackout no status suppresses another, and all together fill half of the channel.
         let is_jammed = context.link.radio.get_silence_ms(now_ms) > 2 * ROUND_MS
-            && context.planner.neighbour_count >= MIN_BLACKOUT_NEIGHBOUR_COUNT;
+            && context.selector.neighbour_count >= MIN_BLACKOUT_NEIGHBOUR_COUNT;
         // Junk and replays under an earlier key reach every node. A large group that works needs
-        // only one of its members to ask, so their statuses count as announcements.
+        // only one of its forwarders to ask, so their statuses count as announcements.
         let is_in_large_group = !contact.is_isolated(now_ms)
-            && context.planner.neighbour_count >= MIN_GROUP_NEIGHBOUR_COUNT;
+            && context.selector.neighbour_count >= MIN_GROUP_NEIGHBOUR_COUNT;
         let has_group_request = is_in_large_group && contact.has_undecryptable_traffic(now_ms);
         let is_useful = !is_jammed
             && (schedule.is_searching()
@@ -204,7 +204,7 @@ impl StatusSender {
             !schedule.is_key_unchecked() || schedule.is_searching(),
             replica.directory.is_current(replica.get_own_key()),
         );
-        let node_count = context.planner.neighbour_count.max(self.crowd.len() + 1);
+        let node_count = context.selector.neighbour_count.max(self.crowd.len() + 1);
         // One answer serves all nodes that start together. Forged statuses cannot suppress a node's first.
         let is_selected = is_required
             && (self.crowd.len() < MIN_CROWD_COUNT || !self.has_checked_hop_key)
@@ -257,7 +257,7 @@ impl StatusSender {
         // The names in a flood are junk. A new unit then introduces itself, with a work stamp.
         let is_flooded =
             context.link.radio.is_flooded(now_ms) || context.link.radio.is_overrun(now_ms);
-        let node_count = context.planner.neighbour_count.max(self.crowd.len() + 1);
+        let node_count = context.selector.neighbour_count.max(self.crowd.len() + 1);
         if !keys.is_empty()
             && !is_flooded
             && (self.certificate_contention).draw(now_ms, 1, node_count, &mut context.rng)

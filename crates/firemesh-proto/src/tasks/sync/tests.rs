@@ -220,9 +220,9 @@ fn a_listener_answers_only_the_retired_key_whose_answers_it_does_not_overhear() 
     assert_eq!(listener.receive_record(&certificate, 0), Ok(()));
     let units = [SENDER, UnitId(2)];
     let records = units.map(|unit| listener.retire_key(unit));
-    // Every node is a member of round 0.
+    // Every node is a forwarder of round 0.
     listener.context.time.slot = 100;
-    listener.context.planner.neighbour_count = 500;
+    listener.context.selector.neighbour_count = 500;
     let mut answer_counts = [0; 2];
     for second in 1..=8 {
         for (unit, answer_count) in units.into_iter().zip(&mut answer_counts) {
@@ -239,7 +239,7 @@ fn a_listener_answers_only_the_retired_key_whose_answers_it_does_not_overhear() 
 #[test]
 fn a_unit_that_asks_every_holder_gets_one_record_a_second() {
     let (mut context, _) = create_context(SLOT - 1);
-    context.planner.forced_round = u64::MAX;
+    context.selector.forced_round = u64::MAX;
     // A copy is expensive in a full fleet.
     (context.load).update(600, 600, 10.0, [1.0, 0.0], 0.4, false);
     let mut answers = Answers::default();

@@ -344,7 +344,7 @@ fn a_late_witness_ends_the_evidence_of_a_bundle_under_congestion() {
 }
 
 #[test]
-fn a_large_bundle_from_outside_the_plan_awaits_a_witness_on_an_idle_channel() {
+fn a_large_bundle_from_outside_the_forwarder_set_awaits_a_witness_on_an_idle_channel() {
     let (mut context, item) = create_listener(RadioProfile::default());
     (context.load.idle_share, context.now_ms) = (0.1, STARTUP_MS);
     assert!(EvidenceQueue::default().observe_bundle(&context, item));
@@ -353,7 +353,7 @@ fn a_large_bundle_from_outside_the_plan_awaits_a_witness_on_an_idle_channel() {
 /// `SENDER` publishes a burst of inventories, and after `delay_ms` one notice of `kind`.
 fn is_forwarded_after_burst(idle_share: f64, delay_ms: Ms, kind: NoticeKind) -> bool {
     let (mut context, _) = create_listener(RadioProfile::default());
-    (context.load.idle_share, context.load.plan_size) = (idle_share, 4.0);
+    (context.load.idle_share, context.load.forwarder_set_size) = (idle_share, 4.0);
     set_time(&mut context, 0);
     let (mut node, sender) = (
         Node {
@@ -389,7 +389,7 @@ fn an_authors_budget_refills_within_a_second_on_an_idle_channel() {
 fn an_honest_author_loses_no_notice_to_its_budget_on_a_busy_channel() {
     let [mut author, mut forwarder] = [0, 1].map(|index| {
         let mut context = start_node(&enroll_units(5), index, 7);
-        (context.load.idle_share, context.load.plan_size) = (0.0, 4.0);
+        (context.load.idle_share, context.load.forwarder_set_size) = (0.0, 4.0);
         Node {
             context,
             audit: ForkAudit::default(),

@@ -1,15 +1,15 @@
-//! Measures the node's own links, and puts the result in its signed log for every node's plan.
+//! Measures the node's own links, and puts the result in its signed log for every node's forwarder set.
 
-use firemesh_log::{MAX_UNHEARD_COUNT, Survey};
+use firemesh_log::{LinkReport, MAX_UNHEARD_COUNT};
 use firemesh_types::{LinkModel, Slot, UnitId};
 use rand::Rng;
 
 use crate::context::Context;
+use crate::forwarder_set::{Graph, compute_rendezvous_hash};
 use crate::parameters::*;
-use crate::plan::{Graph, compute_rendezvous_hash};
 use crate::rounds::RoundTiming;
 use crate::state::peers::Peer;
-use crate::state::planner::{decode_max_range, encode_range};
+use crate::state::selector::{decode_max_range, encode_range};
 
 /// A range that grew by this many steps is reported at once.
 const URGENT_STEP_COUNT: u8 = 4;
@@ -17,7 +17,7 @@ const URGENT_STEP_COUNT: u8 = 4;
 const SPARSE_NEIGHBOUR_COUNT: usize = 24;
 /// A crew that hears this many drones does not depend on other crews.
 const SUFFICIENT_DRONE_COUNT: usize = 3;
-/// A reported unit stays in the survey up to this many ranges away, so that one at the edge is reported once.
+/// A reported unit stays in the link report up to this many ranges away, so that one at the edge is reported once.
 const RETENTION_RANGE_RATIO: f32 = 1.1;
 const MAX_BRIDGE_TARGET_COUNT: usize = 16;
 const MIN_ESTABLISHED_MEMBER_COUNT: usize = 2;
@@ -26,7 +26,7 @@ const OVERHEARD_SLOT_COUNT: Ms = 3;
 const MIN_OVERHEARD_RANGE_UNIT_COUNT: usize = 32;
 
 #[derive(Default)]
-pub struct Surveyor {
+pub struct LinkReporter {
     /// By unit.
     links: Vec<Link>,
     /// For crews and drones: the longest link of the previous window and of this one.
@@ -40,10 +40,10 @@ pub struct Surveyor {
     silence_end_ms: Ms,
     /// Set if the last report was made under congestion or in a partition, so that some nodes may lack it.
     may_report_be_lost: bool,
-    reported: Survey,
+    reported: LinkReport,
     reported_ms: Ms,
     /// For test harnesses.
-    pub forced_survey: Option<Survey>,
+    pub forced_link_report: Option<LinkReport>,
 }
 
 #[derive(Clone, Copy)]
@@ -95,7 +95,7 @@ impl Link {
     }
 }
 
-impl Surveyor {
+impl LinkReporter {
     /// Only a frame with a current time is evidence of a link, and of a sender that still runs. A long
     /// slot has too few frames to leave any out, and a busy channel delays real ones.
     pub fn observe_sender(&mut self, context: &mut Context, unit: UnitId, has_current_time: bool) {
@@ -127,9 +127,12 @@ impl Surveyor {
 
     /// During a flood any name is overheard, so the picture must make the link plausible.
     pub fn list_overheard(&self, context: &Context) -> Vec<UnitId> {
-        let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
+        let (topology, own_index) = (
+            &context.selector.topology,
+            context.get_own_unit().to_index(),
+        );
         let has_junk_frames =
-            context.link.radio.is_overrun(context.now_ms) && context.planner.neighbour_count > 1;
+            context.link.radio.is_overrun(context.now_ms) && context.selector.neighbour_count > 1;
         // A neighbour may send only one frame in each slot.
         let timeout_ms = OVERHEARD_MS.max(OVERHEARD_SLOT_COUNT * context.timing.slot_ms);
         let is_plausible = |unit: UnitId| match has_junk_frames {
@@ -151,47 +154,49 @@ impl Surveyor {
             .collect()
     }
 
-    /// Call it with each new plan. A node whose picture is out of date does not act on its plan.
-    pub fn correct_membership(&self, context: &mut Context) {
+    /// Call it with each new forwarder set. A node whose picture is out of date does not act on its forwarder set.
+    pub fn correct_own_role(&self, context: &mut Context) {
         let (overheard, round) = (self.list_overheard(context), context.get_round());
         let joined_ms = context.now_ms - context.joined_ms;
         let fresh = overheard
             .iter()
-            .filter(|unit| context.planner.is_fresh(**unit, context.time.slot));
+            .filter(|unit| context.selector.is_fresh(**unit, context.time.slot));
         let is_complete = joined_ms >= MAX_INTERIM_MS
             || joined_ms >= ROUND_MS && fresh.count() * 10 >= overheard.len() * 7;
         if !is_complete {
-            let is_member = [round, round + 1].map(|round| {
+            let is_forwarder = [round, round + 1].map(|round| {
                 joined_ms >= LISTEN_MS
-                    && !has_joined_planned_mesh(context)
+                    && !has_joined_established_mesh(context)
                     && is_bootstrap_forwarder(context, &overheard, round)
             });
             context
-                .planner
-                .set_own_membership(|other| is_member[usize::from(other > round)]);
-        } else if is_unlocated_drone(context, context.get_own_unit()) && is_crew_plan(context) {
+                .selector
+                .set_own_role(|other| is_forwarder[usize::from(other > round)]);
+        } else if is_unlocated_drone(context, context.get_own_unit())
+            && is_crew_forwarder_set(context)
+        {
             let unlocated_drones = Vec::from_iter(
                 overheard
                     .into_iter()
                     .filter(|unit| is_unlocated_drone(context, *unit)),
             );
             let own_index = context.get_own_unit().to_index();
-            context.planner.set_own_membership(|round| {
+            context.selector.set_own_role(|round| {
                 let own_hash = compute_rendezvous_hash(round, own_index);
                 let is_earlier =
                     |unit: &&UnitId| compute_rendezvous_hash(round, unit.to_index()) < own_hash;
-                unlocated_drones.iter().filter(is_earlier).count() < UNLOCATED_MEMBER_COUNT
+                unlocated_drones.iter().filter(is_earlier).count() < UNLOCATED_FORWARDER_COUNT
             });
         }
     }
 
-    /// Call it once in each slot. If no bundle brings the runs of a neighbour, the plan lacks this link.
-    /// The node then forwards until the surveys have crossed it.
-    pub fn forward_on_unplanned_link(&self, context: &mut Context) {
+    /// Call it once in each slot. If no bundle brings the runs of a neighbour, the forwarder set lacks this link.
+    /// The node then forwards until the link reports have crossed it.
+    pub fn forward_on_omitted_link(&self, context: &mut Context) {
         if context.get_queue_delay_ms() > IDLE_DELAY_MS {
-            context.planner.spare_round = 0;
+            context.selector.spare_round = 0;
         }
-        let period_ms = context.load.cadence as Ms * context.timing.slot_ms;
+        let period_ms = context.load.signing_interval as Ms * context.timing.slot_ms;
         let late_ages_ms = period_ms + BUNDLE_TIMEOUT_MS..MAX_DISTURBANCE_MS;
         let is_unconnected = |unit: UnitId| {
             let head_slot =
@@ -209,14 +214,14 @@ impl Surveyor {
             && context.now_ms - self.silence_end_ms >= LIVE_MS
             && context.replica.directory.iter_current().any(is_unconnected)
         {
-            context.planner.spare_round = context.get_round() + FORCED_ROUND_COUNT;
+            context.selector.spare_round = context.get_round() + FORCED_ROUND_COUNT;
         }
     }
 
     /// Call it once in each slot.
     pub fn yield_to_drones(context: &mut Context) {
         if is_replaced_by_drone(context) {
-            context.planner.set_own_membership(|_| false);
+            context.selector.set_own_role(|_| false);
             context
                 .outbox
                 .queue
@@ -224,17 +229,17 @@ impl Surveyor {
         }
     }
 
-    /// Call it once in each slot. A small plan has no other member where one is missing, so each
-    /// node completes the plan without the units that it finds absent or distrusts.
-    pub fn replace_absent_members(&self, context: &mut Context) {
+    /// Call it once in each slot. A small forwarder set has no other forwarder where one is missing, so each
+    /// node completes the forwarder set without the units that it finds absent or distrusts.
+    pub fn replace_absent_forwarders(&self, context: &mut Context) {
         let (mut absent, round) = (self.list_absent(context), context.get_round());
-        if (context.planner.iter_members(round)).any(|unit| context.is_distrusted(unit)) {
-            context.planner.replaced_round = round;
-        } else if !(absent.iter()).any(|unit| context.planner.is_member(*unit, round)) {
+        if (context.selector.iter_forwarders(round)).any(|unit| context.is_distrusted(unit)) {
+            context.selector.replaced_round = round;
+        } else if !(absent.iter()).any(|unit| context.selector.is_forwarder(*unit, round)) {
             return;
         }
         let candidates =
-            (context.planner.topology.candidates.ones()).map(|index| UnitId(index as u16));
+            (context.selector.topology.candidates.ones()).map(|index| UnitId(index as u16));
         absent.extend(candidates.filter(|unit| context.is_distrusted(*unit)));
         // A claim costs a liar nothing.
         let announced = (context.peers.iter())
@@ -244,30 +249,33 @@ impl Surveyor {
                     && peer.push_audit.has_pushed()
             })
             .map(|peer| peer.unit);
-        context.planner.replace_members(round, &absent, announced);
+        context
+            .selector
+            .replace_forwarders(round, &absent, announced);
     }
 
     /// Returns the candidates in range that will not forward in this round: they have died, or their
-    /// own plans differ.
+    /// own forwarder sets differ.
     fn list_absent(&self, context: &Context) -> Vec<UnitId> {
-        let (planner, round, own_unit) = (
-            &context.planner,
+        let (selector, round, own_unit) = (
+            &context.selector,
             context.get_round(),
             context.get_own_unit(),
         );
-        let timeout_ms = context.load.cadence as Ms * context.timing.slot_ms + ABSENCE_MARGIN_MS;
+        let timeout_ms =
+            context.load.signing_interval as Ms * context.timing.slot_ms + ABSENCE_MARGIN_MS;
         let is_absent = |unit: &UnitId| {
             let has_declined = |peer: &Peer| peer.knows_round(round) && !peer.claims_duty(round);
             // A blackout silences all units alike.
-            is_calm(context)
+            is_uncongested(context)
                 && context.overheard_ms - self.get_current_frame_ms(*unit).max(self.silence_end_ms)
                     > timeout_ms
                 || context.now_ms - context.joined_ms >= JOIN_MS
-                    && planner.is_member(*unit, round)
+                    && selector.is_forwarder(*unit, round)
                     && context.peers.get(*unit).is_some_and(has_declined)
         };
-        let mut neighbours = planner.topology.find_neighbours(own_unit.to_index());
-        neighbours.intersect_with(&planner.topology.candidates);
+        let mut neighbours = selector.topology.find_neighbours(own_unit.to_index());
+        neighbours.intersect_with(&selector.topology.candidates);
         let units = neighbours.ones().map(|index| UnitId(index as u16));
         units
             .filter(|unit| *unit != own_unit)
@@ -276,10 +284,10 @@ impl Surveyor {
     }
 
     /// Call it once in each round.
-    pub fn update_survey(&mut self, context: &mut Context, range_codes: [u8; 2]) {
+    pub fn update_link_report(&mut self, context: &mut Context, range_codes: [u8; 2]) {
         // Under independent loss a working link is silent for longer.
         let silent_count = UNHEARD_RUN_COUNT + (10.0 * context.peers.get_unsensed_loss()) as u32;
-        let is_calm = is_calm(context)
+        let is_uncongested = is_uncongested(context)
             && !context.load.is_slow()
             && !context.link.radio.is_flooded(context.now_ms);
         let round = context.get_round().saturating_sub(1);
@@ -290,54 +298,54 @@ impl Surveyor {
             let may_be_replay = match peer.filter(|peer| context.now_ms - peer.heard_ms < ROUND_MS)
             {
                 Some(peer) => peer.is_stray(),
-                None => context.planner.is_planned(head.key.unit, round),
+                None => context.selector.is_selected(head.key.unit, round),
             };
-            link.is_newly_overheard &= !(is_calm && may_be_replay);
+            link.is_newly_overheard &= !(is_uncongested && may_be_replay);
             if std::mem::replace(&mut link.head_slot, head.slot) < head.slot {
                 link.count_run(context.now_ms, silent_count);
             }
         }
-        let survey = Survey {
+        let link_report = LinkReport {
             range_codes,
             unheard: self.list_unheard(context),
         };
-        let survey = self.forced_survey.clone().unwrap_or(survey);
-        // Any checkpoint may publish this survey, so what it lacks must be reported again. A unit that
-        // is heard again stays until a survey has withdrawn it.
+        let link_report = self.forced_link_report.clone().unwrap_or(link_report);
+        // Any checkpoint may publish this link report, so what it lacks must be reported again. A unit that
+        // is heard again stays until a link report has withdrawn it.
         let mut reported_units = std::mem::take(&mut self.reported.unheard);
         reported_units
-            .retain(|unit| survey.unheard.contains(unit) || !self.is_unheard(context, *unit));
+            .retain(|unit| link_report.unheard.contains(unit) || !self.is_unheard(context, *unit));
         self.reported.unheard = reported_units;
         // A unit that hears a drone leaves its range to crews for the next checkpoint.
         let has_grown = |(new, old): (&u8, u8)| *new >= old.saturating_add(URGENT_STEP_COUNT);
-        let has_changed = survey
+        let has_changed = link_report
             .range_codes
             .iter()
             .zip(self.reported.range_codes)
             .skip(usize::from(range_codes[1] > 0))
             .any(has_grown)
-            || survey.unheard != self.reported.unheard;
-        let topology = &context.planner.topology;
+            || link_report.unheard != self.reported.unheard;
+        let topology = &context.selector.topology;
         let is_unreliable = context.load.congestion > MAX_SLACK_CONGESTION
             || 4 * topology.candidates.count_ones(..) < 3 * topology.known.count_ones(..);
         let is_repeated = self.may_report_be_lost
             && !is_unreliable
-            && !survey.unheard.is_empty()
+            && !link_report.unheard.is_empty()
             && context.rng.random_bool(0.3);
-        let is_urgent =
-            (has_changed || is_repeated) && context.now_ms - self.reported_ms >= SURVEY_INTERVAL_MS;
+        let is_urgent = (has_changed || is_repeated)
+            && context.now_ms - self.reported_ms >= LINK_REPORT_INTERVAL_MS;
         if is_urgent {
-            tracing::debug!(?survey, "survey changed");
+            tracing::debug!(?link_report, "link_report changed");
             self.may_report_be_lost = is_unreliable;
-            (self.reported, self.reported_ms) = (survey.clone(), context.now_ms);
+            (self.reported, self.reported_ms) = (link_report.clone(), context.now_ms);
         }
-        // Only a global run brings the survey to the plans.
+        // Only a global run brings the link report to the forwarder sets.
         let is_pending =
             context.now_ms - self.reported_ms < context.timing.get_far_delay_ms() * 3 / 2;
         context
             .replica
             .own_log
-            .set_survey(survey, is_urgent || is_pending);
+            .set_link_report(link_report, is_urgent || is_pending);
     }
 
     /// Call it once in each slot. Returns the ranges to crews and to drones.
@@ -381,18 +389,18 @@ impl Surveyor {
             let own_kind = get_kind_index(context, context.get_own_unit());
             // A mesh without drones, or one that is overloaded, knows too little of a drone's ranges.
             self.joined_codes = [0, 1].map(|kind| {
-                context.planner.peer_codes[own_kind + kind].filter(|_| {
+                context.selector.peer_codes[own_kind + kind].filter(|_| {
                     own_kind == 0
-                        || context.planner.peer_codes[2].is_some() && !context.is_congested()
+                        || context.selector.peer_codes[2].is_some() && !context.is_congested()
                 })
             });
         }
-        context.planner.is_measuring =
+        context.selector.is_measuring =
             context.get_uptime_ms() < STARTUP_MS && self.joined_codes[0].is_none();
         // Among few units one replayed name moves the estimate, and a range that is too short costs
         // only idle airtime. Long slots have too few signed frames.
         let needs_signed_range = is_channel_idle(context)
-            && context.planner.topology.known.count_ones(..) < MIN_OVERHEARD_RANGE_UNIT_COUNT;
+            && context.selector.topology.known.count_ones(..) < MIN_OVERHEARD_RANGE_UNIT_COUNT;
         let is_round_start = context.time.slot == context.timing.to_first_slot(context.get_round());
         [0, 1].map(|kind| {
             let signed_code = self.signed_codes[kind].into_iter().max().unwrap_or(0);
@@ -454,9 +462,12 @@ impl Surveyor {
             || context.is_distrusted(unit)
     }
 
-    /// Returns the units to which a plan may rely on a link from this node, and that it does not hear.
+    /// Returns the units to which a forwarder set may rely on a link from this node, and that it does not hear.
     fn list_unheard(&self, context: &Context) -> Vec<UnitId> {
-        let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
+        let (topology, own_index) = (
+            &context.selector.topology,
+            context.get_own_unit().to_index(),
+        );
         let is_unheard = |unit: &usize| self.is_unheard(context, UnitId(*unit as u16));
         let in_range = (topology.candidates.ones())
             .filter(|unit| *unit != own_index && topology.is_in_range(own_index, *unit, 1.0));
@@ -473,7 +484,7 @@ impl Surveyor {
         if !is_drone
             && (heard_count < SUFFICIENT_DRONE_COUNT
                 || 2 * heard_count <= relevant.len()
-                    && context.load.spare_member_count > 0
+                    && context.load.spare_forwarder_count > 0
                     && context.get_uptime_ms() >= STARTUP_MS)
             && crews.len() <= 2 * SPARSE_NEIGHBOUR_COUNT
         {
@@ -506,20 +517,23 @@ impl Surveyor {
     }
 }
 
-/// Where no nominal link joins two parts of the plan, it tries longer ones. Returns the nearest units of
-/// the other parts. Without reports on those, the plan would keep the shortest link, which may not work.
+/// Where no nominal link joins two parts of the forwarder set, it tries longer ones. Returns the nearest units of
+/// the other parts. Without reports on those, the forwarder set would keep the shortest link, which may not work.
 fn list_bridge_targets(context: &Context) -> Vec<usize> {
-    let (topology, own_index) = (&context.planner.topology, context.get_own_unit().to_index());
+    let (topology, own_index) = (
+        &context.selector.topology,
+        context.get_own_unit().to_index(),
+    );
     if !topology.known.contains(own_index) {
         return Vec::new();
     }
     let graph = Graph::new(topology);
-    let members = context
-        .planner
-        .iter_members(context.get_round() + 1)
+    let forwarders = context
+        .selector
+        .iter_forwarders(context.get_round() + 1)
         .map(UnitId::to_index);
-    let members = graph.collect_units(members.filter(|unit| topology.known[*unit]));
-    let own_part = graph.find_covered(&graph.find_component(own_index, &members));
+    let forwarders = graph.collect_units(forwarders.filter(|unit| topology.known[*unit]));
+    let own_part = graph.find_covered(&graph.find_component(own_index, &forwarders));
     let is_target = |unit: &usize| topology.is_in_range(own_index, *unit, MAX_BRIDGE_RATIO);
     let mut targets = Vec::from_iter(topology.candidates.difference(&own_part).filter(is_target));
     targets.sort_by_key(|unit| {
@@ -532,13 +546,13 @@ fn list_bridge_targets(context: &Context) -> Vec<usize> {
 }
 
 pub fn build_link_model(context: &Context) -> LinkModel {
-    let blocked = (0..).map(UnitId).zip(&context.planner.topology.blocked);
+    let blocked = (0..).map(UnitId).zip(&context.selector.topology.blocked);
     let links = blocked.flat_map(|(unit, others)| others.iter().map(move |other| [unit, *other]));
     let mut blocked_links = Vec::from_iter(links.filter(|[first, second]| first < second));
     blocked_links.sort_unstable();
     blocked_links.dedup();
     LinkModel {
-        ranges_m: (context.planner.surveyed_codes)
+        ranges_m: (context.selector.reported_codes)
             .map(|code| (code > 0).then(|| decode_max_range(code))),
         blocked_links,
         fading_loss: context.peers.get_unsensed_loss(),
@@ -547,15 +561,15 @@ pub fn build_link_model(context: &Context) -> LinkModel {
     }
 }
 
-/// Returns whether the node hears lasting members of a surveyed plan, which need no help from a new drone.
-fn has_joined_planned_mesh(context: &Context) -> bool {
-    let members = context.peers.iter().filter(|peer| {
+/// Returns whether the node hears lasting forwarders, selected from link reports, which need no help from a new drone.
+fn has_joined_established_mesh(context: &Context) -> bool {
+    let forwarders = context.peers.iter().filter(|peer| {
         get_kind_index(context, peer.unit) == 1 && peer.was_on_duty() && !peer.is_suspect()
     });
-    context.planner.peer_codes[2].is_some() && members.count() >= MIN_ESTABLISHED_MEMBER_COUNT
+    context.selector.peer_codes[2].is_some() && forwarders.count() >= MIN_ESTABLISHED_MEMBER_COUNT
 }
 
-/// Until they have a picture, the drones that are first by rendezvous hash forward. Each heard member
+/// Until they have a picture, the drones that are first by rendezvous hash forward. Each heard forwarder
 /// that is not among those stands for several, so that a drone that joins a working mesh does not.
 fn is_bootstrap_forwarder(context: &Context, overheard: &[UnitId], round: u64) -> bool {
     let is_drone = |unit: UnitId| get_kind_index(context, unit) == 1;
@@ -566,7 +580,7 @@ fn is_bootstrap_forwarder(context: &Context, overheard: &[UnitId], round: u64) -
             .filter(|other| compute_rendezvous_hash(round, other.to_index()) < hash)
             .count()
     };
-    let max_rank = INTERIM_MEMBER_COUNT.min(
+    let max_rank = INTERIM_FORWARDER_COUNT.min(
         overheard
             .iter()
             .filter(|unit| is_drone(**unit))
@@ -574,61 +588,62 @@ fn is_bootstrap_forwarder(context: &Context, overheard: &[UnitId], round: u64) -
             .div_ceil(4),
     );
     let current_round = context.get_round();
-    let members = context.peers.iter().filter(|peer| {
+    let forwarders = context.peers.iter().filter(|peer| {
         is_drone(peer.unit)
             && peer.claims_duty(current_round)
             && count_earlier(peer.unit, current_round) >= 2 * max_rank
     });
     is_drone(context.get_own_unit())
-        && count_earlier(context.get_own_unit(), round) + 2 * members.count() < max_rank
+        && count_earlier(context.get_own_unit(), round) + 2 * forwarders.count() < max_rank
 }
 
 /// Crews that forward for a large fleet fill the channel, and then learn of new drones late.
 fn is_replaced_by_drone(context: &Context) -> bool {
-    let (planner, round) = (&context.planner, context.get_round());
+    let (selector, round) = (&context.selector, context.get_round());
     let is_drone = |unit: UnitId| get_kind_index(context, unit) == 1;
-    let is_overloaded = context.load.congestion > OVERLOAD_CONGESTION || is_crew_plan(context);
-    let is_new_member = |peer: &Peer| {
+    let is_overloaded =
+        context.load.congestion > OVERLOAD_CONGESTION || is_crew_forwarder_set(context);
+    let is_new_forwarder = |peer: &Peer| {
         is_drone(peer.unit)
             && (peer.claims_duty(round.saturating_sub(1)) || peer.claims_duty(round))
             && (is_overloaded
-                || !planner.topology.candidates.contains(peer.unit.to_index())
+                || !selector.topology.candidates.contains(peer.unit.to_index())
                     && !context.is_picture_fresh())
             && !peer.is_suspect()
     };
-    !is_drone(context.get_own_unit()) && context.peers.iter().any(is_new_member)
+    !is_drone(context.get_own_unit()) && context.peers.iter().any(is_new_forwarder)
 }
 
-/// No plan has a drone that has never had a fix, although it reaches as far as any other.
+/// No forwarder set has a drone that has never had a fix, although it reaches as far as any other.
 fn is_unlocated_drone(context: &Context, unit: UnitId) -> bool {
-    get_kind_index(context, unit) == 1 && !context.planner.topology.known.contains(unit.to_index())
+    get_kind_index(context, unit) == 1 && !context.selector.topology.known.contains(unit.to_index())
 }
 
-/// Returns whether the plan is too large for the channel, and mostly crews.
-fn is_crew_plan(context: &Context) -> bool {
-    let members = context.planner.iter_members(context.get_round());
+/// Returns whether the forwarder set is too large for the channel, and mostly crews.
+fn is_crew_forwarder_set(context: &Context) -> bool {
+    let forwarders = context.selector.iter_forwarders(context.get_round());
     let (drones, crews): (Vec<_>, Vec<_>) =
-        members.partition(|unit| get_kind_index(context, *unit) == 1);
+        forwarders.partition(|unit| get_kind_index(context, *unit) == 1);
     context.load.is_past_capacity && crews.len() > drones.len()
 }
 
 /// Returns whether a neighbour's silence says something of that neighbour.
-fn is_calm(context: &Context) -> bool {
+fn is_uncongested(context: &Context) -> bool {
     context.load.congestion < DISTURBED_CONGESTION
         && context.peers.frame_loss <= Some(MAX_REPLACEMENT_LOSS)
         && context.now_ms - context.joined_ms >= JOIN_MS
 }
 
-/// Returns whether the node may forward outside the plan. All nodes may see a reason together, so
+/// Returns whether the node may forward outside the forwarder set. All nodes may see a reason together, so
 /// only as many of the fleet may as fit, and only while a missing run says nothing of the channel.
 pub fn may_use_spare_airtime(context: &Context) -> bool {
     let period = context.get_round() / FORCED_ROUND_COUNT;
     let rank = compute_rendezvous_hash(period, context.get_own_unit().to_index())
-        % context.planner.topology.known.count_ones(..).max(1) as u64;
-    rank < context.load.spare_member_count as u64
-        // The first plans understate the load.
+        % context.selector.topology.known.count_ones(..).max(1) as u64;
+    rank < context.load.spare_forwarder_count as u64
+        // The first forwarder sets understate the load.
         && context.now_ms - context.joined_ms >= STARTUP_MS
-        && is_calm(context)
+        && is_uncongested(context)
         && !context.is_congested()
         && context.now_ms - context.load.disturbed_ms >= LIVE_MS
 }

@@ -1,4 +1,4 @@
-//! The plan of a round: a connected dominating set, as a pure function of the signed picture.
+//! The forwarder set of a round: a connected dominating set, as a pure function of the signed picture.
 
 mod connectivity;
 mod search;
@@ -12,21 +12,21 @@ use self::search::Search;
 use crate::parameters::*;
 
 const BLOCK_BITS: usize = usize::BITS as usize;
-/// Every member sends every unit's runs. Above this product of units and members, airtime is worth more
+/// Every forwarder sends every unit's runs. Above this product of units and forwarders, airtime is worth more
 /// than rotation, so the smallest set forwards even if it has the same units in each round.
 const MAX_ROTATING_COPY_COUNT: usize = 5400;
 
-/// From this many units and repeaters on, a plan of repeaters is used unless it is this many times as large.
+/// From this many units and repeaters on, a forwarder set of repeaters is used unless it is this many times as large.
 const MIN_STATIONARY_UNIT_COUNT: usize = 500;
 const MIN_REPEATER_COUNT: usize = 4;
 const MAX_STATIONARY_RATIO: f32 = 2.0;
 
 /// The forwarders of one round.
 #[derive(Clone, Default)]
-pub struct Plan {
+pub struct ForwarderSet {
     /// They send every bundle.
-    pub members: FixedBitSet,
-    /// Drones that list and serve bundles where no other round has a second member in range.
+    pub forwarders: FixedBitSet,
+    /// Drones that list and serve bundles where no other round has a second forwarder in range.
     pub standbys: FixedBitSet,
 }
 
@@ -36,7 +36,7 @@ pub struct Topology {
     /// Metres east and north, for each unit of `known`.
     pub positions: Vec<[f32; 2]>,
     pub known: FixedBitSet,
-    /// The units of `known` that may become members.
+    /// The units of `known` that may become forwarders.
     pub candidates: FixedBitSet,
     /// The units with a long range: drones, aircraft and repeaters. The others count as crews.
     pub drones: FixedBitSet,
@@ -120,41 +120,42 @@ impl Topology {
         neighbours
     }
 
-    /// Returns the members of the smallest plan that the search finds, whatever the round's pool.
-    pub fn compute_smallest_plan(&self, round: u64) -> FixedBitSet {
+    /// Returns the smallest forwarder set that the search finds, whatever the round's pool.
+    pub fn compute_smallest_set(&self, round: u64) -> FixedBitSet {
         Search::new(self, round).find_forwarders(&self.candidates, &FixedBitSet::new())
     }
 
-    /// Returns the members of `round`, if the previous round had this topology too.
-    pub fn compute_plan(&self, round: u64) -> FixedBitSet {
-        let previous = self.compute_next_plan(round.saturating_sub(1), &FixedBitSet::new());
-        self.compute_next_plan(round, &previous.members).members
+    /// Returns the forwarders of `round`, if the previous round had this topology too.
+    pub fn compute_forwarders(&self, round: u64) -> FixedBitSet {
+        let previous = self.compute_next_set(round.saturating_sub(1), &FixedBitSet::new());
+        self.compute_next_set(round, &previous.forwarders)
+            .forwarders
     }
 
-    /// Returns the plan of `round`, given the members that this function returned for the previous one.
-    pub fn compute_next_plan(&self, round: u64, previous: &FixedBitSet) -> Plan {
-        static PLANS: SimulationCache<blake3::Hash, Plan> = SimulationCache::new(1 << 12);
-        PLANS.get_or_compute(
-            || self.hash_plan_inputs(round, previous),
-            || self.search_plan(round, previous),
+    /// Returns the forwarder set of `round`, given the forwarders that this function returned for the previous one.
+    pub fn compute_next_set(&self, round: u64, previous: &FixedBitSet) -> ForwarderSet {
+        static SETS: SimulationCache<blake3::Hash, ForwarderSet> = SimulationCache::new(1 << 12);
+        SETS.get_or_compute(
+            || self.hash_set_inputs(round, previous),
+            || self.search_set(round, previous),
         )
     }
 
-    /// Returns `members` with those that cover and connect the rest.
-    pub fn complete_plan(&self, round: u64, members: &FixedBitSet) -> FixedBitSet {
-        static PLANS: SimulationCache<blake3::Hash, FixedBitSet> = SimulationCache::new(1 << 12);
-        PLANS.get_or_compute(
-            || self.hash_plan_inputs(round, members),
+    /// Returns `forwarders` with those that cover and connect the rest.
+    pub fn complete_set(&self, round: u64, forwarders: &FixedBitSet) -> FixedBitSet {
+        static SETS: SimulationCache<blake3::Hash, FixedBitSet> = SimulationCache::new(1 << 12);
+        SETS.get_or_compute(
+            || self.hash_set_inputs(round, forwarders),
             || {
                 let preferred = self
                     .select_stationary()
                     .unwrap_or_else(|| self.select_class(round));
-                Search::new(self, round).find_forwarders(&preferred, members)
+                Search::new(self, round).find_forwarders(&preferred, forwarders)
             },
         )
     }
 
-    fn hash_plan_inputs(&self, round: u64, members: &FixedBitSet) -> blake3::Hash {
+    fn hash_set_inputs(&self, round: u64, forwarders: &FixedBitSet) -> blake3::Hash {
         let Self {
             positions,
             known,
@@ -166,7 +167,7 @@ impl Topology {
         } = self;
         let mut bytes = Vec::with_capacity(16 * positions.len());
         bytes.extend(round.to_le_bytes());
-        for set in [known, candidates, drones, aircraft, members] {
+        for set in [known, candidates, drones, aircraft, forwarders] {
             bytes.extend(set.len().to_le_bytes());
             bytes.extend(set.as_slice().iter().flat_map(|block| block.to_le_bytes()));
         }
@@ -181,36 +182,37 @@ impl Topology {
         blake3::hash(&bytes)
     }
 
-    fn search_plan(&self, round: u64, previous: &FixedBitSet) -> Plan {
+    fn search_set(&self, round: u64, previous: &FixedBitSet) -> ForwarderSet {
         let (search, no_units) = (Search::new(self, round), FixedBitSet::new());
-        let mut members = search.find_forwarders(&self.select_pool(round, previous), &no_units);
-        if members.count_ones(..) * self.known.count_ones(..) > MAX_ROTATING_COPY_COUNT {
+        let mut forwarders = search.find_forwarders(&self.select_pool(round, previous), &no_units);
+        if forwarders.count_ones(..) * self.known.count_ones(..) > MAX_ROTATING_COPY_COUNT {
             let smallest = search.find_forwarders(&self.candidates, &no_units);
-            members = std::cmp::min_by_key(members, smallest, |set| set.count_ones(..));
+            forwarders = std::cmp::min_by_key(forwarders, smallest, |set| set.count_ones(..));
         }
         if let Some(stationary) = self.select_stationary() {
             let stable = search.find_forwarders(&stationary, &no_units);
-            if stable.count_ones(..) as f32 <= MAX_STATIONARY_RATIO * members.count_ones(..) as f32
+            if stable.count_ones(..) as f32
+                <= MAX_STATIONARY_RATIO * forwarders.count_ones(..) as f32
             {
-                members = stable;
+                forwarders = stable;
             }
         }
-        Plan {
-            standbys: search.find_standbys(&members, previous),
-            members,
+        ForwarderSet {
+            standbys: search.find_standbys(&forwarders, previous),
+            forwarders,
         }
     }
 
     /// Returns the candidates without the aircraft, if the fleet is large and has enough repeaters. Their links
-    /// last, so that nodes with different pictures agree on the plan, and wind does not ground them.
+    /// last, so that nodes with different pictures agree on the forwarder set, and wind does not ground them.
     fn select_stationary(&self) -> Option<FixedBitSet> {
         let mut stationary = self.candidates.clone();
         stationary.difference_with(&self.aircraft);
-        (self.has_repeater_plan() && stationary != self.candidates).then_some(stationary)
+        (self.prefers_repeaters() && stationary != self.candidates).then_some(stationary)
     }
 
-    /// Returns whether the plans prefer repeaters, and so hardly rotate.
-    pub fn has_repeater_plan(&self) -> bool {
+    /// Returns whether the forwarder sets prefer repeaters, and so hardly rotate.
+    pub fn prefers_repeaters(&self) -> bool {
         self.known.count_ones(..) >= MIN_STATIONARY_UNIT_COUNT
             && (&self.drones & &self.candidates).difference_count(&self.aircraft)
                 >= MIN_REPEATER_COUNT

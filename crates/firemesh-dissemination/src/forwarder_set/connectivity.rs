@@ -34,7 +34,7 @@ impl<'a> Graph<'a> {
         }
     }
 
-    /// Adds and returns the links by which a plan joins the candidates outside the main part.
+    /// Adds and returns the links by which a forwarder set joins the candidates outside the main part.
     pub fn add_bridges(&mut self) -> Vec<[usize; 2]> {
         let candidates = &self.topology.candidates;
         let add_bridge = || {

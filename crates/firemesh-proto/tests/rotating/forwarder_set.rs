@@ -1,9 +1,9 @@
-//! A plan is a connected dominating set that rotates, and that liars can enlarge only a little.
+//! A forwarder set is a connected dominating set that rotates, and that liars can enlarge only a little.
 
 use std::f32::consts::TAU;
 
+use firemesh_dissemination::forwarder_set::{Graph, Topology};
 use firemesh_dissemination::parameters::CLASS_COUNT;
-use firemesh_dissemination::plan::{Graph, Topology};
 use firemesh_types::UnitId;
 use fixedbitset::FixedBitSet;
 use proptest::prelude::*;
@@ -49,15 +49,17 @@ fn is_connected(topology: &Topology, units: &FixedBitSet) -> bool {
     unreached.is_empty()
 }
 
-fn is_dominated(topology: &Topology, plan: &FixedBitSet, unit: usize) -> bool {
-    plan.ones().any(|member| topology.is_linked(member, unit))
+fn is_dominated(topology: &Topology, forwarder_set: &FixedBitSet, unit: usize) -> bool {
+    forwarder_set
+        .ones()
+        .any(|forwarder| topology.is_linked(forwarder, unit))
 }
 
 proptest! {
     #![proptest_config(get_property_config(64))]
 
     #[test]
-    fn plan_is_a_connected_dominating_set_of_candidates(
+    fn forwarder_set_is_a_connected_dominating_set_of_candidates(
         seed: u64,
         unit_count in 60..200usize,
         drone_count in prop_oneof![Just(0), 1..40usize],
@@ -72,32 +74,32 @@ proptest! {
         prop_assume!(is_connected(&topology, &topology.candidates));
         prop_assume!((0..unit_count).all(is_reachable));
         for round in ROUND..ROUND + CLASS_COUNT {
-            let plan = topology.compute_plan(round);
-            prop_assert!(plan.is_subset(&topology.candidates));
-            prop_assert!(is_connected(&topology, &plan));
-            prop_assert!((0..unit_count).all(|unit| is_dominated(&topology, &plan, unit)));
+            let forwarder_set = topology.compute_forwarders(round);
+            prop_assert!(forwarder_set.is_subset(&topology.candidates));
+            prop_assert!(is_connected(&topology, &forwarder_set));
+            prop_assert!((0..unit_count).all(|unit| is_dominated(&topology, &forwarder_set, unit)));
         }
     }
 
     /// Nodes may know rosters of different lengths.
     #[test]
-    fn plan_depends_only_on_the_known_units_and_the_round(seed: u64, drone_count in 0..40usize) {
+    fn forwarder_set_depends_only_on_the_known_units_and_the_round(seed: u64, drone_count in 0..40usize) {
         let topology = build_topology(seed, 120, drone_count, 12_000.0);
         let mut extended = build_topology(seed, 200, drone_count, 12_000.0);
         extended.known.remove_range(120..);
         extended.candidates.remove_range(120..);
-        let [first, second] = [topology, extended].map(|topology| topology.compute_plan(ROUND));
+        let [first, second] = [topology, extended].map(|topology| topology.compute_forwarders(ROUND));
         prop_assert_eq!(Vec::from_iter(first.ones()), Vec::from_iter(second.ones()));
     }
 
     #[test]
-    fn consecutive_plans_have_different_drones_where_there_is_a_choice(seed: u64) {
+    fn consecutive_forwarder_sets_have_different_drones_where_there_is_a_choice(seed: u64) {
         let topology = build_topology(seed, 300, 150, 25_000.0);
-        let mut members = FixedBitSet::new();
+        let mut forwarders = FixedBitSet::new();
         for round in ROUND..ROUND + CLASS_COUNT {
-            let plan = topology.compute_plan(round);
-            prop_assert!(plan.is_subset(&topology.drones) && plan.is_disjoint(&members));
-            members.union_with(&plan);
+            let forwarder_set = topology.compute_forwarders(round);
+            prop_assert!(forwarder_set.is_subset(&topology.drones) && forwarder_set.is_disjoint(&forwarders));
+            forwarders.union_with(&forwarder_set);
         }
     }
 
@@ -106,48 +108,48 @@ proptest! {
         let topology = build_topology(seed, 300, 150, 25_000.0);
         let mut previous = FixedBitSet::new();
         for round in ROUND..ROUND + 3 * CLASS_COUNT {
-            let members = topology.compute_next_plan(round, &previous).members;
-            prop_assert!(members.is_disjoint(&previous));
-            previous = members;
+            let forwarders = topology.compute_next_set(round, &previous).forwarders;
+            prop_assert!(forwarders.is_disjoint(&previous));
+            previous = forwarders;
         }
     }
 
-    /// A liar that is in every plan would not be routed around.
+    /// A liar that is in every forwarder set would not be routed around.
     #[test]
     fn central_position_wins_one_round_in_three_at_most(seed: u64) {
         let mut topology = build_topology(seed, 200, 60, 11_000.0);
         topology.positions[0] = [5500.0, 1000.0];
         let rounds = ROUND..ROUND + CLASS_COUNT;
-        prop_assert!(rounds.filter(|round| topology.compute_plan(*round).contains(0)).count() <= 1);
+        prop_assert!(rounds.filter(|round| topology.compute_forwarders(*round).contains(0)).count() <= 1);
     }
 
     #[test]
-    fn one_false_position_or_survey_adds_few_members(
+    fn one_false_position_or_link_report_adds_few_forwarders(
         seed: u64,
         liar in prop_oneof![Just(0), Just(199usize)],
         position in [-20_000.0..45_000f32, -20_000.0..20_000f32],
         is_deaf: bool,
     ) {
         let mut topology = build_topology(seed, 200, 60, 25_000.0);
-        let honest_plan = topology.compute_plan(ROUND);
+        let honest_set = topology.compute_forwarders(ROUND);
         topology.positions[liar] = position;
-        for member in honest_plan.ones().filter(|member| is_deaf && *member != liar) {
-            block_link(&mut topology, liar, member);
+        for forwarder in honest_set.ones().filter(|forwarder| is_deaf && *forwarder != liar) {
+            block_link(&mut topology, liar, forwarder);
         }
-        let size = topology.compute_plan(ROUND).count_ones(..);
-        prop_assert!(size <= honest_plan.count_ones(..) + 3, "{size} members");
+        let size = topology.compute_forwarders(ROUND).count_ones(..);
+        prop_assert!(size <= honest_set.count_ones(..) + 3, "{size} forwarders");
     }
 
-    /// Chains of false positions just beyond the range make every liar a member.
+    /// Chains of false positions just beyond the range make every liar a forwarder.
     #[test]
-    fn many_false_positions_recruit_few_honest_members(seed: u64, spacing_m in 500.0..9000f32) {
+    fn many_false_positions_recruit_few_honest_forwarders(seed: u64, spacing_m in 500.0..9000f32) {
         let mut topology = build_topology(seed, 300, 60, 25_000.0);
-        let honest_size = topology.compute_plan(ROUND).count_ones(..);
+        let honest_size = topology.compute_forwarders(ROUND).count_ones(..);
         for liar in 250..300 {
             topology.positions[liar] = [12_000.0, (liar - 249) as f32 * spacing_m];
         }
-        let honest_count = topology.compute_plan(ROUND).count_ones(..250);
-        prop_assert!(honest_count <= honest_size + 3, "{honest_count} honest members");
+        let honest_count = topology.compute_forwarders(ROUND).count_ones(..250);
+        prop_assert!(honest_count <= honest_size + 3, "{honest_count} honest forwarders");
     }
 }
 
@@ -168,15 +170,18 @@ fn build_ring(seed: u64, crew_count: usize, drone_count: usize, radius_m: f32) -
 }
 
 #[test]
-fn a_ring_of_crews_is_closed_and_has_few_more_members_than_hops() {
+fn a_ring_of_crews_is_closed_and_has_few_more_forwarders_than_hops() {
     for seed in 0..4 {
         let topology = build_ring(seed, 500, 0, 10_000.0);
-        let plan = topology.compute_plan(ROUND);
+        let forwarder_set = topology.compute_forwarders(ROUND);
         let hop_count = (TAU * 10_250.0 / RANGES_M[0]) as usize;
-        assert!(plan.count_ones(..) <= hop_count * 11 / 10, "{plan}");
-        for member in plan.ones() {
-            let mut others = plan.clone();
-            others.remove(member);
+        assert!(
+            forwarder_set.count_ones(..) <= hop_count * 11 / 10,
+            "{forwarder_set}"
+        );
+        for forwarder in forwarder_set.ones() {
+            let mut others = forwarder_set.clone();
+            others.remove(forwarder);
             assert!(is_connected(&topology, &others), "seed {seed}");
         }
     }
@@ -184,23 +189,23 @@ fn a_ring_of_crews_is_closed_and_has_few_more_members_than_hops() {
 
 /// Each drone covers the ring to just beyond the next, so six of the eleven are the optimum.
 #[test]
-fn a_large_fleet_has_the_smallest_plan_and_a_second_forwarder_for_each_crew() {
+fn a_large_fleet_has_the_smallest_forwarder_set_and_a_second_forwarder_for_each_crew() {
     let topology = build_ring(1, 1100, 11, 9000.0);
-    let mut previous = topology.compute_plan(ROUND - 1);
+    let mut previous = topology.compute_forwarders(ROUND - 1);
     for round in ROUND..ROUND + CLASS_COUNT {
-        let plan = topology.compute_next_plan(round, &previous);
-        assert_eq!(plan.members.count_ones(..), 6);
-        let planned = &(&plan.members | &plan.standbys) | &previous;
+        let forwarder_set = topology.compute_next_set(round, &previous);
+        assert_eq!(forwarder_set.forwarders.count_ones(..), 6);
+        let selected = &(&forwarder_set.forwarders | &forwarder_set.standbys) | &previous;
         for crew in 11..1111 {
-            let count = topology.find_neighbours(crew).intersection_count(&planned);
+            let count = topology.find_neighbours(crew).intersection_count(&selected);
             assert!(count >= 2, "crew {crew} has {count} forwarders");
         }
-        previous = plan.members;
+        previous = forwarder_set.forwarders;
     }
 }
 
 #[test]
-fn a_false_report_that_cuts_a_chain_leaves_both_ends_of_its_link_members() {
+fn a_false_report_that_cuts_a_chain_leaves_both_ends_of_its_link_forwarders() {
     let mut topology = build_topology(1, 5, 0, 1.0);
     topology.positions = (0..5).map(|unit| [unit as f32, 0.0]).collect();
     for (first, second) in (0..5).flat_map(|first| (0..5).map(move |second| (first, second))) {
@@ -209,7 +214,11 @@ fn a_false_report_that_cuts_a_chain_leaves_both_ends_of_its_link_members() {
         }
     }
     for round in ROUND..ROUND + CLASS_COUNT {
-        assert!(topology.compute_plan(round).contains_all_in_range(1..4));
+        assert!(
+            topology
+                .compute_forwarders(round)
+                .contains_all_in_range(1..4)
+        );
     }
 }
 
@@ -237,14 +246,17 @@ proptest! {
 }
 
 #[test]
-fn a_large_fleet_with_repeaters_plans_without_its_aircraft() {
+fn a_large_fleet_with_repeaters_selects_no_aircraft() {
     for (unit_count, uses_aircraft) in [(600, false), (300, true)] {
         let mut topology = build_topology(1, unit_count, 60, 40_000.0);
         topology.aircraft = (20..60).collect();
-        let mut plans = (ROUND..ROUND + CLASS_COUNT).map(|round| topology.compute_plan(round));
-        assert!(plans.clone().all(|plan| is_connected(&topology, &plan)));
+        let mut sets = (ROUND..ROUND + CLASS_COUNT).map(|round| topology.compute_forwarders(round));
+        assert!(
+            sets.clone()
+                .all(|forwarder_set| is_connected(&topology, &forwarder_set))
+        );
         assert_eq!(
-            plans.any(|plan| !plan.is_disjoint(&topology.aircraft)),
+            sets.any(|forwarder_set| !forwarder_set.is_disjoint(&topology.aircraft)),
             uses_aircraft
         );
     }

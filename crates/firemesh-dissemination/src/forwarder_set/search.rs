@@ -88,16 +88,16 @@ impl<'a> Search<'a> {
     }
 
     /// Returns the drones that give a second forwarder to the crews which have only one, and the same,
-    /// in `members` and in `previous`.
-    pub fn find_standbys(&self, members: &FixedBitSet, previous: &FixedBitSet) -> FixedBitSet {
-        let mut planned = &(members | previous) & &self.topology.candidates;
+    /// in `forwarders` and in `previous`.
+    pub fn find_standbys(&self, forwarders: &FixedBitSet, previous: &FixedBitSet) -> FixedBitSet {
+        let mut selected = &(forwarders | previous) & &self.topology.candidates;
         let mut drones = &self.topology.candidates & &self.topology.drones;
-        drones.difference_with(&planned);
+        drones.difference_with(&selected);
         let mut dependents = self.graph.collect_units([]);
-        for unit in members.intersection(previous) {
-            planned.remove(unit);
-            dependents.union_with(&self.find_dependents(&[unit], &planned));
-            planned.insert(unit);
+        for unit in forwarders.intersection(previous) {
+            selected.remove(unit);
+            dependents.union_with(&self.find_dependents(&[unit], &selected));
+            selected.insert(unit);
         }
         self.find_drone_cover(&dependents, &drones)
     }
@@ -137,10 +137,11 @@ impl<'a> Search<'a> {
         let mut uncovered_crews = cover.uncovered.clone();
         uncovered_crews.difference_with(&self.topology.drones);
         let uncovered_count = cover.uncovered.count_ones(..);
-        // One false position or survey asks for one forwarder, so this caps what liars add.
+        // One false position or link report asks for one forwarder, so this caps what liars add.
         // A forwarder that was added for one unit may since have been removed as redundant.
         let other_count = (cover.forwarders.count_ones(..)).saturating_sub(cover.sole_count);
-        let min_gain = 1 + usize::from(cover.sole_count >= MIN_SOLE_MEMBER_LIMIT.max(other_count));
+        let min_gain =
+            1 + usize::from(cover.sole_count >= MIN_SOLE_FORWARDER_LIMIT.max(other_count));
         let score_unit = |unit| {
             let neighbours = self.graph.get_neighbours(unit);
             let count_gain = |units| neighbours.intersection_count(units);

@@ -1,8 +1,8 @@
-//! Keeps the delayed picture from which every node computes the same plans, and those plans.
+//! Keeps the delayed picture from which every node computes the same forwarder sets, and those sets.
 
 use std::collections::VecDeque;
 
-use firemesh_log::{Run, Survey};
+use firemesh_log::{LinkReport, Run};
 use firemesh_replica::directory::Directory;
 use firemesh_replica::timing::Timing;
 use firemesh_types::{
@@ -11,15 +11,15 @@ use firemesh_types::{
 };
 use fixedbitset::FixedBitSet;
 
+use crate::forwarder_set::{ForwarderSet, Topology};
 use crate::parameters::*;
-use crate::plan::{Plan, Topology};
 use crate::rounds::RoundTiming;
 
-/// The next round's plan, and three earlier ones.
-const PLAN_COUNT: usize = 4;
+/// The next round's forwarder set, and three earlier ones.
+const SET_COUNT: usize = 4;
 const MIN_RANGE_M: f32 = 50.0;
 const RANGE_STEP: f32 = 1.04;
-/// A small plan uses its longest links, and units move after the snapshot.
+/// A small forwarder set uses its longest links, and units move after the snapshot.
 const RANGE_MARGIN: f32 = 0.99;
 /// It spans the snapshot's lag, a signing interval and one missed run.
 const MAX_EXTRAPOLATION_MS: u64 = 7000;
@@ -44,7 +44,7 @@ pub fn decode_max_range(code: u8) -> f32 {
     (decode_range(code) * RANGE_STEP / RANGE_MARGIN * 0.999).floor()
 }
 
-/// Returns each range of a unit's survey that counts, after the number of drones on such a link.
+/// Returns each range of a unit's link report that counts, after the number of drones on such a link.
 ///
 /// A drone knows its range to crews from unsigned frames alone, so the crews' reports count.
 pub fn iter_link_codes(range_codes: [u8; 2], is_drone: bool) -> impl Iterator<Item = (usize, u8)> {
@@ -52,35 +52,35 @@ pub fn iter_link_codes(range_codes: [u8; 2], is_drone: bool) -> impl Iterator<It
     (codes.skip(usize::from(is_drone))).filter(|(_, code)| *code > 0)
 }
 
-pub struct Planner {
+pub struct ForwarderSelector {
     pub(crate) timing: Timing,
     own_unit: UnitId,
     is_channel_slow: bool,
     sites: Vec<UnitSnapshot>,
-    /// True if the plans lack a drone that has returned since.
+    /// True if the forwarder sets lack a drone that has returned since.
     is_outdated: bool,
     /// The runs that are too new for the snapshot.
     recent: Vec<(UnitId, UnitSnapshot)>,
     pub topology: Topology,
-    /// The ranges, where the node has the surveys of most units. Otherwise 0.
-    pub surveyed_codes: [u8; 3],
+    /// The ranges, where the node has the link reports of most units. Otherwise 0.
+    pub reported_codes: [u8; 3],
     /// The same of the neighbours, which stand in until then.
     pub peer_codes: [Option<u8>; 3],
-    /// Each round with its plan, oldest first. The node adds to those what it observes.
-    plans: VecDeque<(u64, Plan)>,
-    /// The members of the newest plan without those additions, which other nodes do not share.
-    computed_members: FixedBitSet,
+    /// Each round with its forwarder set, oldest first. The node adds to those what it observes.
+    sets: VecDeque<(u64, ForwarderSet)>,
+    /// The newest forwarder set without those additions, which other nodes do not share.
+    computed_forwarders: FixedBitSet,
     /// The units that should hear this node. Zero if it does not know.
     pub neighbour_count: usize,
     /// The first and the last slot of a period in which the candidates stay as they were.
     disturbance: Option<[Slot; 2]>,
-    /// Until then the node acts as a member of every round, whatever the plan says.
+    /// Until then the node acts as a forwarder of every round, whatever the forwarder set says.
     pub forced_round: u64,
     /// The same, on spare airtime. It ends as soon as frames wait for the air.
     pub spare_round: u64,
-    /// True while the node is new, in a mesh that had no drones with surveyed ranges when it joined.
+    /// True while the node is new, in a mesh that had no drones with reported ranges when it joined.
     pub is_measuring: bool,
-    /// The last round with a member that this node distrusts.
+    /// The last round with a forwarder that this node distrusts.
     pub replaced_round: u64,
 }
 
@@ -93,10 +93,10 @@ struct UnitSnapshot {
     velocity: [i16; 2],
     /// True for a repeater, and for any unit whose current fix is at rest.
     is_stationary: bool,
-    survey: Option<Survey>,
+    link_report: Option<LinkReport>,
 }
 
-impl Planner {
+impl ForwarderSelector {
     pub fn new(timing: Timing, own_unit: UnitId, is_channel_slow: bool) -> Self {
         Self {
             is_channel_slow,
@@ -106,10 +106,10 @@ impl Planner {
             is_outdated: false,
             recent: Vec::new(),
             topology: Topology::default(),
-            surveyed_codes: [0; 3],
+            reported_codes: [0; 3],
             peer_codes: [None; 3],
-            plans: VecDeque::new(),
-            computed_members: FixedBitSet::new(),
+            sets: VecDeque::new(),
+            computed_forwarders: FixedBitSet::new(),
             neighbour_count: 0,
             disturbance: None,
             forced_round: 0,
@@ -122,7 +122,7 @@ impl Planner {
     /// Takes a verified run that is its unit's newest.
     pub fn observe_run(&mut self, run: &Run) {
         let head = run.head().update();
-        // Far nodes lack a local run, and would compute another plan.
+        // Far nodes lack a local run, and would compute another forwarder set.
         if !self.timing.is_global_slot(head.slot) {
             return;
         }
@@ -137,7 +137,7 @@ impl Planner {
             slot: head.slot,
             position: head.report.fix.map(|fix| [fix.longitude, fix.latitude]),
             velocity: velocity.unwrap_or_default(),
-            survey: (run.preamble.as_ref()).and_then(|preamble| preamble.survey.clone()),
+            link_report: (run.preamble.as_ref()).and_then(|preamble| preamble.link_report.clone()),
         };
         let unit = run.certificate.key.unit;
         self.is_outdated |=
@@ -145,43 +145,53 @@ impl Planner {
         self.recent.push((unit, site));
     }
 
-    /// Returns whether a drone's run of `slot` enters the plans at once, because crews fill a slow channel in its absence.
+    /// Returns whether a drone's run of `slot` enters the forwarder sets at once, because crews fill a
+    /// slow channel in its absence.
     fn is_awaited(&self, drone: UnitId, slot: Slot) -> bool {
         let stale_count = (self.timing).count_slots(SNAPSHOT_LAG_MS + CANDIDATE_AGE_MS + ROUND_MS);
         self.is_channel_slow
             && (self.sites.get(drone.to_index())).is_some_and(|site| site.slot + stale_count < slot)
     }
 
-    pub fn is_member(&self, unit: UnitId, round: u64) -> bool {
-        let mut plans = self.plans.iter();
-        plans.any(|(other, plan)| *other == round && plan.members.contains(unit.to_index()))
-            || unit == self.own_unit && round <= self.forced_round.max(self.spare_round)
+    pub fn is_forwarder(&self, unit: UnitId, round: u64) -> bool {
+        let mut sets = self.sets.iter();
+        sets.any(|(other, forwarder_set)| {
+            *other == round && forwarder_set.forwarders.contains(unit.to_index())
+        }) || unit == self.own_unit && round <= self.forced_round.max(self.spare_round)
     }
 
-    pub fn iter_members(&self, round: u64) -> impl Iterator<Item = UnitId> {
-        iter_units(self.get_plan(round).map(|plan| &plan.members))
+    pub fn iter_forwarders(&self, round: u64) -> impl Iterator<Item = UnitId> {
+        iter_units(
+            self.get_set(round)
+                .map(|forwarder_set| &forwarder_set.forwarders),
+        )
     }
 
-    /// Returns the drones that stand in for members which the adjacent rounds do not replace.
+    /// Returns the drones that stand in for forwarders which the adjacent rounds do not replace.
     pub fn iter_standbys(&self, round: u64) -> impl Iterator<Item = UnitId> {
-        iter_units(self.get_plan(round).map(|plan| &plan.standbys))
+        iter_units(
+            self.get_set(round)
+                .map(|forwarder_set| &forwarder_set.standbys),
+        )
     }
 
-    fn get_plan(&self, round: u64) -> Option<&Plan> {
-        (self.plans.iter()).find_map(|(other, plan)| (*other == round).then_some(plan))
+    fn get_set(&self, round: u64) -> Option<&ForwarderSet> {
+        (self.sets.iter())
+            .find_map(|(other, forwarder_set)| (*other == round).then_some(forwarder_set))
     }
 
-    /// Returns whether `unit` is a member or a standby of `round` or of an adjacent one.
-    pub fn is_planned(&self, unit: UnitId, round: u64) -> bool {
-        let mut plans = self.plans.iter();
-        let has_unit =
-            |plan: &Plan| plan.members[unit.to_index()] || plan.standbys[unit.to_index()];
-        plans.any(|(other, plan)| other.abs_diff(round) <= 1 && has_unit(plan))
+    /// Returns whether `unit` is a forwarder or a standby of `round` or of an adjacent one.
+    pub fn is_selected(&self, unit: UnitId, round: u64) -> bool {
+        let mut sets = self.sets.iter();
+        let has_unit = |forwarder_set: &ForwarderSet| {
+            forwarder_set.forwarders[unit.to_index()] || forwarder_set.standbys[unit.to_index()]
+        };
+        sets.any(|(other, forwarder_set)| other.abs_diff(round) <= 1 && has_unit(forwarder_set))
             || unit == self.own_unit
                 && round <= self.forced_round.max(self.spare_round).saturating_add(1)
     }
 
-    /// Returns whether the plans of `slot` use a recent position of `unit`.
+    /// Returns whether the forwarder sets of `slot` use a recent position of `unit`.
     pub fn is_fresh(&self, unit: UnitId, slot: Slot) -> bool {
         let max_age = self.timing.count_slots(
             SNAPSHOT_LAG_MS + 2 * MAX_SIGNATURE_INTERVAL_MS + self.timing.get_far_delay_ms(),
@@ -193,7 +203,7 @@ impl Planner {
 
     /// Returns whether this node pushes the bundles of `slot`.
     pub fn is_on_duty(&self, slot: Slot) -> bool {
-        self.is_member(self.own_unit, self.timing.to_round(slot))
+        self.is_forwarder(self.own_unit, self.timing.to_round(slot))
     }
 
     pub fn get_distance_m(&self, first: UnitId, second: UnitId) -> Option<f32> {
@@ -201,12 +211,12 @@ impl Planner {
             .get_distance_m(first.to_index(), second.to_index())
     }
 
-    /// Returns the mean size of the last plans, or 0 while there are none.
-    pub fn get_plan_size(&self) -> f64 {
+    /// Returns the mean size of the last forwarder sets, or 0 while there are none.
+    pub fn get_mean_set_size(&self) -> f64 {
         let sizes = self
-            .plans
+            .sets
             .iter()
-            .map(|(_, plan)| plan.members.count_ones(..));
+            .map(|(_, forwarder_set)| forwarder_set.forwarders.count_ones(..));
         let sizes = Vec::from_iter(
             sizes
                 .filter(|size| *size > 0)
@@ -216,36 +226,38 @@ impl Planner {
         sizes.iter().sum::<usize>() as f64 / sizes.len().max(1) as f64
     }
 
-    /// Sets this node's membership in this round and the next, where its picture is too incomplete for a plan.
-    pub fn set_own_membership(&mut self, is_member: impl Fn(u64) -> bool) {
-        for (round, plan) in self.plans.iter_mut().rev().take(2) {
-            plan.members.grow(self.own_unit.to_index() + 1);
-            plan.members
-                .set(self.own_unit.to_index(), is_member(*round));
+    /// Sets this node's role in this round and the next, where its picture is too incomplete for a forwarder set.
+    pub fn set_own_role(&mut self, is_forwarder: impl Fn(u64) -> bool) {
+        for (round, forwarder_set) in self.sets.iter_mut().rev().take(2) {
+            forwarder_set.forwarders.grow(self.own_unit.to_index() + 1);
+            forwarder_set
+                .forwarders
+                .set(self.own_unit.to_index(), is_forwarder(*round));
         }
     }
 
-    /// Adds to the plan of `round` what its members and the `announced` forwarders lack without the `absent` units.
-    pub fn replace_members(
+    /// Adds to the forwarder set of `round` what its own and the `announced` forwarders lack without the
+    /// `absent` units.
+    pub fn replace_forwarders(
         &mut self,
         round: u64,
         absent: &[UnitId],
         announced: impl Iterator<Item = UnitId>,
     ) {
         let mut topology = self.topology.clone();
-        let mut members = FixedBitSet::with_capacity(topology.known.len());
-        members.extend(
-            self.iter_members(round)
+        let mut forwarders = FixedBitSet::with_capacity(topology.known.len());
+        forwarders.extend(
+            self.iter_forwarders(round)
                 .chain(announced)
                 .map(UnitId::to_index),
         );
         for unit in absent {
             topology.candidates.remove(unit.to_index());
         }
-        members.intersect_with(&topology.candidates);
-        let completed = topology.complete_plan(round, &members);
-        for (_, plan) in self.plans.iter_mut().filter(|(other, _)| *other == round) {
-            plan.members.union_with(&completed);
+        forwarders.intersect_with(&topology.candidates);
+        let completed = topology.complete_set(round, &forwarders);
+        for (_, forwarder_set) in self.sets.iter_mut().filter(|(other, _)| *other == round) {
+            forwarder_set.forwarders.union_with(&completed);
         }
     }
 
@@ -258,7 +270,7 @@ impl Planner {
             .for_each(|site| *site = UnitSnapshot::default());
     }
 
-    /// Computes the next round's plan, once in each round. Returns whether it did.
+    /// Computes the next round's forwarder set, once in each round. Returns whether it did.
     /// While `is_disturbed`, a missing run says little about its unit.
     pub fn advance(
         &mut self,
@@ -280,13 +292,9 @@ impl Planner {
         self.disturbance.take_if(|[_, end_slot]| slot > *end_slot);
         let round = self.timing.to_round(slot);
         if std::mem::take(&mut self.is_outdated) {
-            self.plans.retain(|(other, _)| *other < round);
+            self.sets.retain(|(other, _)| *other < round);
         }
-        if self
-            .plans
-            .back()
-            .is_some_and(|(last, _)| *last == round + 1)
-        {
+        if self.sets.back().is_some_and(|(last, _)| *last == round + 1) {
             return false;
         }
         let first_slot = self.timing.to_first_slot(round);
@@ -295,29 +303,28 @@ impl Planner {
             directory,
         );
         self.update_topology(first_slot, directory, own_range_codes);
-        self.plans.retain(|(other, _)| {
-            (round.saturating_sub(PLAN_COUNT as u64 - 2)..=round).contains(other)
+        self.sets.retain(|(other, _)| {
+            (round.saturating_sub(SET_COUNT as u64 - 2)..=round).contains(other)
         });
-        // After a start or a pause, there is no plan for this round yet.
-        if self
-            .plans
-            .back()
-            .is_none_or(|(last, plan)| *last != round || plan.members.is_clear())
-        {
-            self.plans.retain(|(other, _)| *other != round);
-            self.computed_members = self.topology.compute_plan(round.saturating_sub(1));
-            self.add_plan(round);
+        // After a start or a pause, there is no forwarder set for this round yet.
+        if self.sets.back().is_none_or(|(last, forwarder_set)| {
+            *last != round || forwarder_set.forwarders.is_clear()
+        }) {
+            self.sets.retain(|(other, _)| *other != round);
+            self.computed_forwarders = self.topology.compute_forwarders(round.saturating_sub(1));
+            self.add_set(round);
         }
-        self.add_plan(round + 1);
+        self.add_set(round + 1);
         self.neighbour_count = (self.topology.find_neighbours(self.own_unit.to_index()))
             .intersection_count(&self.topology.candidates);
         true
     }
 
-    fn add_plan(&mut self, round: u64) {
-        let plan = (self.topology).compute_next_plan(round, &self.computed_members);
-        self.computed_members.clone_from(&plan.members);
-        self.plans.push_back((round, plan));
+    fn add_set(&mut self, round: u64) {
+        let forwarder_set = (self.topology).compute_next_set(round, &self.computed_forwarders);
+        self.computed_forwarders
+            .clone_from(&forwarder_set.forwarders);
+        self.sets.push_back((round, forwarder_set));
     }
 
     fn update_sites(&mut self, last_slot: Slot, directory: &Directory) {
@@ -338,7 +345,7 @@ impl Planner {
                 position: new.position.or(site.position),
                 velocity: new.velocity,
                 is_stationary: new.is_stationary,
-                survey: new.survey.or(site.survey.take()),
+                link_report: new.link_report.or(site.link_report.take()),
             };
         }
     }
@@ -360,10 +367,10 @@ impl Planner {
         let mut blocked = vec![Vec::new(); unit_count];
         let mut range_codes: [Vec<u8>; 3] = Default::default();
         for unit in known.ones() {
-            let Some(survey) = &self.sites[unit].survey else {
+            let Some(link_report) = &self.sites[unit].link_report else {
                 continue;
             };
-            for other in survey
+            for other in link_report
                 .unheard
                 .iter()
                 .filter(|other| other.to_index() < unit_count)
@@ -371,7 +378,7 @@ impl Planner {
                 blocked[unit].push(*other);
                 blocked[other.to_index()].push(UnitId(unit as u16));
             }
-            for (kind, code) in iter_link_codes(survey.range_codes, drones.contains(unit)) {
+            for (kind, code) in iter_link_codes(link_report.range_codes, drones.contains(unit)) {
                 range_codes[kind].push(code);
             }
         }
@@ -382,18 +389,19 @@ impl Planner {
         }
         // Without a report, a link with one more drone is taken to be as long.
         let mut range_m = 0f32;
-        let surveyed_count = known
+        let reported_count = known
             .ones()
-            .filter(|unit| self.sites[*unit].survey.is_some())
+            .filter(|unit| self.sites[*unit].link_report.is_some())
             .count();
-        let is_surveyed = 4 * surveyed_count >= 3 * known.count_ones(..);
+        let has_link_reports = 4 * reported_count >= 3 * known.count_ones(..);
         let own_codes = range_codes.map(|codes| find_percentile(codes, RANGE_PERCENTILE));
-        self.surveyed_codes = own_codes.map(|code| code.filter(|_| is_surveyed).unwrap_or(0));
-        // The crews' reports of new drones take seconds, and a plan with too short a range has too many members.
+        self.reported_codes = own_codes.map(|code| code.filter(|_| has_link_reports).unwrap_or(0));
+        // The crews' reports of new drones take seconds, and a forwarder set with too short a range has
+        // too many forwarders.
         let is_new_drone = own_kind == 1 && self.is_measuring;
         let ranges_m = [0, 1, 2].map(|kind| {
             let code = self.peer_codes[kind]
-                .filter(|_| !is_surveyed)
+                .filter(|_| !has_link_reports)
                 .or(own_codes[kind]);
             let measured_code = (is_new_drone && kind > 0)
                 .then(|| {
@@ -402,7 +410,7 @@ impl Planner {
                         .max(self.peer_codes[kind].unwrap_or(0))
                 })
                 .filter(|measured_code| Some(*measured_code) > code.max(Some(0)));
-            self.surveyed_codes[kind] = measured_code.unwrap_or(self.surveyed_codes[kind]);
+            self.reported_codes[kind] = measured_code.unwrap_or(self.reported_codes[kind]);
             let code = measured_code.or(code);
             range_m = code.map_or(range_m, decode_range);
             range_m
@@ -467,7 +475,7 @@ impl Planner {
     /// Projects onto the plane at the median position, which no minority can move far.
     ///
     /// Each unit is moved along its velocity to `slot`. A node that has missed a run then has nearly
-    /// the same position as the others, and so the same links and the same plan.
+    /// the same position as the others, and so the same links and the same forwarder set.
     fn project_positions(&self, known: &FixedBitSet, slot: Slot) -> Vec<[f32; 2]> {
         const CENTRE_STEPS: i32 = 10_000;
         let centre = [0, 1].map(|axis| {
@@ -516,14 +524,14 @@ mod tests {
 
     /// Returns the candidates among 100 units, 10 s into a disturbance in which some have been silent.
     fn count_candidates(silent_count: usize) -> usize {
-        let mut planner = Planner::new(Timing::from_slot_ms(500), UnitId(99), false);
+        let mut selector = ForwarderSelector::new(Timing::from_slot_ms(500), UnitId(99), false);
         let create_snapshot = |unit| UnitSnapshot {
             slot: if unit < silent_count { 1000 } else { 1017 },
             ..UnitSnapshot::default()
         };
-        planner.sites = (0..100).map(create_snapshot).collect();
-        planner.disturbance = Some([1001, 1030]);
-        (planner.select_candidates(&(0..100).collect(), 1020)).count_ones(..)
+        selector.sites = (0..100).map(create_snapshot).collect();
+        selector.disturbance = Some([1001, 1030]);
+        (selector.select_candidates(&(0..100).collect(), 1020)).count_ones(..)
     }
 
     #[test]
