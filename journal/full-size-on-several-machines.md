@@ -18,6 +18,10 @@ Each was written before its machines were started.
 7. With the lighter link, is a run of four nets valid, what is each kind of node's peak memory, and what does a power cut of a hub's or a gateway's machine cost?
 8. Both runs were invalid, because their hosts took up to 47% of machines that needed 60%. What do four nets do on 42 machines, chosen among 50 by their steal under load?
 9. What does the main job do on the final code, on new seeds, with and without a power cut?
+10. Which pairs of four nets are late as real processes, and is the cause the power cut, the harness's batches of 20 ms or the gateways' share? Does a hub that catches up now stay within 64 MiB?
+    The simulator models no memory and no harness, and the nodes need 160 cores. Forty-five machines were the fewest that gave a valid run.
+11. With the fixes for viewers and emergencies, do 601 real processes of `evacuation-600` have more late pairs than without its messages? Eight machines leave half of each idle.
+12. What does `blackbox incident` do on the live path of the next release, three times on eight machines, once with a power cut?
 
 ## The machines
 
