@@ -169,3 +169,47 @@ fn emergencies_cross_six_hops_of_an_overloaded_slow_channel_in_time() {
     let late_count = report.promises[&Promise::Messages].violations;
     assert_eq!(late_count, 0, "an emergency is late");
 }
+
+/// Runs 84 units on an IP channel that is about two thirds full without `event`.
+fn simulate_simultaneous_events(seed: u64, event: &str) -> Report {
+    let groups =
+        [("crew", 60), ("drone", 24)].map(|(kind, count)| format_ring_group(kind, count, 0));
+    simulate_text(&format!(
+        r#"
+        name = "test"
+        seed = {seed}
+        duration_s = 24
+        warmup_s = 14
+        channel = {{ radio = "ip", bitrate_bps = 900_000, frame_overhead_bytes = 135 }}
+        jammer = [{{ pattern = "random", loss = 0.4 }}]
+        group = [{}]
+        event = [{event}]"#,
+        groups.concat()
+    ))
+}
+
+/// Known issue "Many key changes in one instant".
+#[test]
+#[should_panic(expected = "the rotations make updates late")]
+fn twenty_rotations_in_one_instant_make_no_update_late() {
+    assert_only_known_violations(&simulate_simultaneous_events(1, ""), &[]);
+    let event = r#"{ at_s = 15, action = "rotate_key", group = "crew-0", count = 20 }"#;
+    let report = simulate_simultaneous_events(1, event);
+    assert_only_known_violations(&report, &[LateUpdate]);
+    let late_count = report.promises[&Promise::Delivery].violations;
+    assert_eq!(late_count, 0, "the rotations make updates late");
+}
+
+/// Known issue "Many emergencies in one instant".
+#[test]
+#[should_panic(expected = "emergencies or updates are late")]
+fn forty_emergencies_in_one_instant_keep_every_deadline() {
+    let event = r#"{ at_s = 15, action = "emergency", group = "crew-0", count = 40 }"#;
+    let count_violations = |seed| {
+        let report = simulate_simultaneous_events(seed, event);
+        assert_only_known_violations(&report, &[LateUpdate, Clause::LateMessage]);
+        [Promise::Messages, Promise::Delivery].map(|promise| report.promises[&promise].violations)
+    };
+    let counts: Vec<_> = SEEDS.into_par_iter().map(count_violations).collect();
+    assert_eq!(counts, [[0; 2]; 4], "emergencies or updates are late");
+}
