@@ -23,8 +23,18 @@ drained before the own log is polled.
 
 The simulator gives no node a wrong GNSS time, so the records do not cover corrections. The 129 tests of time in `firemesh-proto` do.
 
-## What is still shared
+## The tasks' access to the state
 
-`Context` has become the live path's state, with the replica and the link as members. The tasks for admission, records, time and forks in `firemesh-proto`
-still take it mutably, because they use its congestion and its plan, and their items travel in its broadcasts. For the same reason, admission and the
-scheduler are not in `firemesh-link` yet, and `firemesh-sync` has the record set but not its exchange. `LinkId` is always 0.
+The tasks were not all replaced, so 33 modules still changed one `Context`. Four branches were editing their bodies, which ruled out rewriting each access.
+
+| Option | Result |
+| --- | --- |
+| An argument for each part | Reasoned: up to 14 arguments, and a change to every function and call |
+| One owned type, with tasks generic over their permissions | Reasoned: no call changes, but all tasks still get the same value mutably, and become generic code that `firemesh-proto` compiles |
+| Marker types, and a cast between them | Needs `unsafe` |
+| A struct of references for each task | Chosen. Bodies and signatures stay, and only calls between modules change |
+
+The lists were derived from each module's uses and the compiler's errors. They have 1 to 14 of the 15 parts, and the median module writes 3. The replica is written by 17 modules of 33, and the link by 15.
+`intake` writes the most, 12, because it calls `acceptance`. The records of 27 simulations stayed identical: the defences, five regressions, the backhaul, two radios, and 20 s each of `incident-600` and `ip-rogues-600`.
+
+Admission and the scheduler are not in `firemesh-link`, because they use the live path's congestion and forwarder sets.

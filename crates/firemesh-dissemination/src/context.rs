@@ -1,147 +1,93 @@
-//! The state of the live path on one link at one instant, and the operations that its tasks share.
+//! The operations that the tasks share, each with the parts of the node's state that it reads and writes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use firemesh_clock::Time;
-use firemesh_link::Link;
 use firemesh_link::budget::Budget;
 use firemesh_link::radio::Ticket;
 use firemesh_log::{Bundle, CodecError, VerifyJob, decode_received_bundle};
+use firemesh_replica::ReplicaBoot;
 use firemesh_replica::item::ItemId;
 use firemesh_replica::ledger::Head;
 use firemesh_replica::timing::Timing;
-use firemesh_replica::{Output, Replica, ReplicaBoot};
 use firemesh_types::{FrameType, RadioProfile, UnitId};
 use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha12Rng;
 
 use crate::parameters::*;
 use crate::rounds::RoundTiming;
-use crate::state::convergence::Convergence;
-use crate::state::load::Load;
-use crate::state::outbox::{GenerationId, Outbox, Outgoing};
-use crate::state::peers::{Peer, Peers};
-use crate::state::repair_clock::RepairClock;
-use crate::state::sectors::Sectors;
-use crate::state::selector::ForwarderSelector;
-use crate::state::store::{LiveItem, Store};
+use crate::state::outbox::{GenerationId, Outgoing};
+use crate::state::peers::Peer;
+use crate::state::store::LiveItem;
+use crate::state::verifications::{Verification, Verifier};
+use crate::view::parts::*;
+use crate::view::{Access, NodeState, Reads, View, Writes};
 use crate::wire::broadcast::MAX_ACKNOWLEDGER_COUNT;
 use crate::wire::item::compute_item_id;
 
-/// The task that waits for a signature check. It is the job's id, since each has one at a time.
-#[derive(Clone, Copy, strum::FromRepr)]
-#[repr(u64)]
-pub enum Verifier {
-    Intake,
-    Collector,
-    NearUnits,
-}
-
-/// A signature check for the driver. Other nodes wait on an urgent one.
-pub struct Verification {
-    pub verifier: Verifier,
-    pub job: VerifyJob,
-    pub is_urgent: bool,
-}
-
-pub struct Context {
-    pub time: Time,
-    /// `time.now` in milliseconds.
-    pub now_ms: Ms,
-    /// The earliest time for which a task has asked in this poll.
-    pub wake_ms: Ms,
-    /// The replica's. The link keeps its own.
-    pub outputs: Vec<Output>,
-    pub verifications: Vec<Verification>,
-    pub rng: ChaCha12Rng,
-    pub timing: Timing,
-    pub replica: Replica,
-    pub link: Link,
-    pub peers: Peers,
-    pub selector: ForwarderSelector,
-    pub sectors: Sectors,
-    pub load: Load,
-    pub repair_clock: RepairClock,
-    pub store: Store,
-    pub convergence: Convergence,
-    pub outbox: Outbox,
-    /// False on radios that repeat frames by themselves.
-    pub may_relay: bool,
-    /// True if the roster has a drone.
-    pub has_drones: bool,
-    /// When the node started, or resumed after a pause.
-    pub joined_ms: Ms,
-    /// How much of the budget for data frames is left, from 0 to 1.
-    pub push_fill_fraction: f64,
-    /// Until then the node sends digests although no forwarder set has it.
-    pub advertise_until_ms: Ms,
-    /// When the node last listed an item, in a digest or in parity.
-    pub advertised_ms: Ms,
-    /// When the node last published a notice.
-    pub published_ms: Ms,
-    /// When any unit was last overheard, and when the last blackout ended.
-    pub overheard_ms: Ms,
-    pub silence_end_ms: Ms,
-    /// When the stride last was `timing.recent_stride`.
-    stride_ms: Ms,
-    /// Secret, for the ids of items that collide.
-    pub id_salt: [u8; 8],
-}
-
-impl Context {
+impl NodeState {
     /// `seed` must be secret and fresh for each boot.
     pub fn new(boot: &ReplicaBoot, radio: RadioProfile, may_relay: bool, seed: [u8; 32]) -> Self {
         let timing = Timing::new(&boot.identity.incident);
         let load = Load::new(radio, timing);
-        let mut rng = ChaCha12Rng::from_seed(seed);
-        let mut context = Self {
-            replica: Replica::new(boot, &mut rng),
+        let mut rng = Random::from_seed(seed);
+        let own_unit = boot.identity.certificate.key.unit;
+        let mut state = Self {
+            replica: Box::new(Replica::new(boot, &mut rng)),
             id_salt: rng.random(),
-            rng,
+            rng: Box::new(rng),
             time: Time::default(),
             now_ms: 0,
-            wake_ms: 0,
-            outputs: Vec::new(),
-            verifications: Vec::new(),
             timing,
-            link: Link::new(radio, boot.identity),
-            peers: Peers::new(radio.has_send_reports, load.is_slow()),
-            selector: ForwarderSelector::new(
-                timing,
-                boot.identity.certificate.key.unit,
-                load.is_slow(),
-            ),
-            sectors: Sectors::default(),
-            load,
-            repair_clock: RepairClock::default(),
-            store: Store::default(),
-            convergence: Convergence::default(),
-            outbox: Outbox::default(),
+            joined_ms: 0,
             may_relay,
             has_drones: (boot.roster.certificates.iter()).any(|unit| unit.kind.is_long_range()),
-            joined_ms: 0,
-            push_fill_fraction: 1.0,
-            advertise_until_ms: NEVER,
-            advertised_ms: NEVER,
-            published_ms: NEVER,
-            stride_ms: NEVER,
-            overheard_ms: NEVER,
-            silence_end_ms: NEVER,
+            link: Box::new(Link::new(radio, boot.identity)),
+            peers: Box::new(Peers::new(radio.has_send_reports, load.is_slow())),
+            selector: Box::new(Selector::new(timing, own_unit, load.is_slow())),
+            load: Box::new(load),
+            activity: Box::default(),
+            convergence: Box::default(),
+            outbox: Box::default(),
+            outputs: Box::default(),
+            repair_clock: Box::default(),
+            sectors: Box::default(),
+            store: Box::default(),
+            timer: Box::default(),
+            verifications: Box::default(),
         };
-        context.schedule_hop_keys();
-        context
+        state.schedule_hop_keys();
+        state
     }
 
+    pub fn set_stride(&mut self, stride: u64) {
+        // A lower stride takes one period and the snapshot's lag to reach the forwarder sets.
+        if stride >= self.timing.recent_stride || self.now_ms - self.activity.stride_ms > SILENCE_MS
+        {
+            (self.timing.recent_stride, self.activity.stride_ms) = (stride, self.now_ms);
+        }
+        self.timing.stride = stride;
+        self.replica.set_timing(self.timing);
+        self.selector.timing = self.timing;
+    }
+}
+
+impl<A: Access> View<A> {
     /// Call it after the replica may have got a hop key.
-    pub fn schedule_hop_keys(&mut self) {
+    pub fn schedule_hop_keys(&mut self)
+    where
+        A: Writes<Link> + Writes<Replica>,
+    {
         for key in self.replica.take_changed_hop_keys() {
             self.link.hop_schedule.add_key(key);
         }
     }
 
     /// Call it once in each round. Crews' forwarder sets are not thinned, because that does not make them fit.
-    pub fn update_thinning(&mut self) {
+    pub fn update_thinning(&mut self)
+    where
+        A: Reads<Peers> + Reads<Replica> + Reads<Selector> + Writes<Load>,
+    {
         let forwarders = self.selector.iter_forwarders(self.get_round() + 1);
         let drones = forwarders.filter(|unit| self.replica.directory.is_long_range(*unit));
         let (live_count, forwarder_count) = (self.count_live_units(), drones.count());
@@ -154,23 +100,19 @@ impl Context {
     }
 
     /// Returns whether the fleet's usual load nearly fills the channel, so that a queue is no sign of a surge.
-    pub fn is_saturated(&self) -> bool {
+    pub fn is_saturated(&self) -> bool
+    where
+        A: Reads<Load> + Reads<Selector>,
+    {
         self.timing.is_thinning()
             || self.load.is_past_capacity && self.selector.topology.prefers_repeaters()
     }
 
-    pub fn set_stride(&mut self, stride: u64) {
-        // A lower stride takes one period and the snapshot's lag to reach the forwarder sets.
-        if stride >= self.timing.recent_stride || self.now_ms - self.stride_ms > SILENCE_MS {
-            (self.timing.recent_stride, self.stride_ms) = (stride, self.now_ms);
-        }
-        self.timing.stride = stride;
-        self.replica.set_timing(self.timing);
-        self.selector.timing = self.timing;
-    }
-
     /// Returns the units that use the channel. Under overload, their heads are older than a silent unit's.
-    pub fn count_live_units(&self) -> usize {
+    pub fn count_live_units(&self) -> usize
+    where
+        A: Reads<Replica>,
+    {
         let max_age_ms = 2 * SILENCE_MS + self.timing.get_far_delay_ms();
         self.iter_local_heads()
             .filter(|head| self.get_slot_age_ms(head.slot) < max_age_ms)
@@ -183,23 +125,35 @@ impl Context {
     }
 
     /// Returns the live bundles that only the units near their origins need.
-    pub fn list_local_ids(&self) -> Vec<ItemId> {
+    pub fn list_local_ids(&self) -> Vec<ItemId>
+    where
+        A: Reads<Store>,
+    {
         let local = (self.store.iter_live())
             .filter(|(_, live)| !live.units.is_empty() && !self.timing.is_global_slot(live.slot));
         local.map(|(item, _)| item.id).collect()
     }
 
-    pub fn get_own_unit(&self) -> UnitId {
+    pub fn get_own_unit(&self) -> UnitId
+    where
+        A: Reads<Replica>,
+    {
         self.replica.get_own_key().unit
     }
 
-    pub fn is_drone(&self) -> bool {
+    pub fn is_drone(&self) -> bool
+    where
+        A: Reads<Replica>,
+    {
         self.replica.identity.certificate.kind.is_long_range()
     }
 
     /// Returns for how long units have been returning to this node, which has not just started itself.
     /// With long slots it returns `None`, because no newer run supersedes theirs in time.
-    pub fn get_heal_age_ms(&self) -> Option<Ms> {
+    pub fn get_heal_age_ms(&self) -> Option<Ms>
+    where
+        A: Reads<Convergence> + Reads<Replica>,
+    {
         (self.convergence.is_active(self.now_ms)
             && self.get_uptime_ms() >= STARTUP_MS
             && !self.timing.has_long_slots())
@@ -210,36 +164,54 @@ impl Context {
         self.timing.to_round(self.time.slot)
     }
 
-    pub fn get_uptime_ms(&self) -> Ms {
+    pub fn get_uptime_ms(&self) -> Ms
+    where
+        A: Reads<Replica>,
+    {
         self.replica.clock.get_uptime(self.time.now).as_millis() as Ms
     }
 
     /// Returns the time since `slot` began.
-    pub fn get_slot_age_ms(&self, slot: u64) -> Ms {
+    pub fn get_slot_age_ms(&self, slot: u64) -> Ms
+    where
+        A: Reads<Replica>,
+    {
         (self.time.unix_ms).saturating_sub(self.replica.get_incident().to_start_ms(slot))
     }
 
     /// Returns the last slot that a peer may have reached, if this node's source is late.
-    pub fn get_max_peer_slot(&self) -> u64 {
+    pub fn get_max_peer_slot(&self) -> u64
+    where
+        A: Reads<Replica>,
+    {
         self.replica.clock.get_max_peer_slot(self.time)
     }
 
     /// Returns whether the node pushes the bundles of this round, or may still push the last one's.
-    pub fn is_forwarder(&self) -> bool {
+    pub fn is_forwarder(&self) -> bool
+    where
+        A: Reads<Selector>,
+    {
         self.selector.is_on_duty(self.time.slot)
             || self.selector.is_on_duty(self.time.slot.saturating_sub(1))
     }
 
     /// Returns whether the node sends digests and answers requests.
-    pub fn is_advertising(&self) -> bool {
-        self.now_ms < self.advertise_until_ms
+    pub fn is_advertising(&self) -> bool
+    where
+        A: Reads<Activity> + Reads<Replica> + Reads<Selector>,
+    {
+        self.now_ms < self.activity.advertise_until_ms
             || self
                 .selector
                 .is_selected(self.get_own_unit(), self.get_round())
     }
 
     /// Returns the forwarders of the slot's round, in the order in which its origins choose a collector.
-    pub fn rank_collectors(&self, slot: u64) -> Vec<UnitId> {
+    pub fn rank_collectors(&self, slot: u64) -> Vec<UnitId>
+    where
+        A: Reads<Load> + Reads<Sectors> + Reads<Selector>,
+    {
         let sector_count = self.load.get_sector_count();
         let forwarders = self.selector.iter_forwarders(self.timing.to_round(slot));
         (self.sectors).rank_collectors(
@@ -249,25 +221,40 @@ impl Context {
         )
     }
 
-    pub fn advertise_for(&mut self, duration_ms: Ms) {
-        self.advertise_until_ms = self.advertise_until_ms.max(self.now_ms + duration_ms);
+    pub fn advertise_for(&mut self, duration_ms: Ms)
+    where
+        A: Writes<Activity>,
+    {
+        self.activity.advertise_until_ms = self
+            .activity
+            .advertise_until_ms
+            .max(self.now_ms + duration_ms);
     }
 
     /// Returns whether `due_ms` has come. If not, the node is polled then.
-    pub fn is_due(&mut self, due_ms: Ms) -> bool {
+    pub fn is_due(&mut self, due_ms: Ms) -> bool
+    where
+        A: Writes<Timer>,
+    {
         if due_ms > self.now_ms {
-            self.wake_ms = self.wake_ms.min(due_ms);
+            self.timer.wake_ms = self.timer.wake_ms.min(due_ms);
         }
         due_ms <= self.now_ms
     }
 
     /// Returns the time of the repair clock.
-    pub fn get_repair_ms(&self) -> Ms {
+    pub fn get_repair_ms(&self) -> Ms
+    where
+        A: Reads<RepairClock>,
+    {
         self.repair_clock.get_time_ms(self.now_ms)
     }
 
     /// As `is_due`, for a time of the repair clock. That is never fast, so the node wakes early at worst.
-    pub fn is_repair_due(&mut self, due_ms: Ms) -> bool {
+    pub fn is_repair_due(&mut self, due_ms: Ms) -> bool
+    where
+        A: Reads<RepairClock> + Writes<Timer>,
+    {
         let remaining_ms = due_ms.saturating_sub(self.get_repair_ms());
         let min_ms = if remaining_ms > 0 && self.repair_clock.get_rate() < 1.0 {
             5
@@ -278,7 +265,10 @@ impl Context {
     }
 
     /// The node's own frames show a standing queue exactly, if the radio reports their departures.
-    pub fn measure_own_wait(&mut self) {
+    pub fn measure_own_wait(&mut self)
+    where
+        A: Reads<Link> + Reads<Load> + Writes<Peers>,
+    {
         // On a fast channel, an uplink waits for the others of its slot even when the channel is uncongested.
         let (frame_count, uncongested_wait_ms, factor) = match self.load.is_slow() {
             true => (1, self.load.get_frame_ms(), SLOW_OWN_WAIT_FACTOR),
@@ -290,7 +280,15 @@ impl Context {
     }
 
     /// Call it when the peers' delays have changed.
-    pub fn update_congestion(&mut self) {
+    pub fn update_congestion(&mut self)
+    where
+        A: Reads<Load>
+            + Reads<Peers>
+            + Reads<Replica>
+            + Reads<Selector>
+            + Writes<Link>
+            + Writes<RepairClock>,
+    {
         let now_ms = self.now_ms;
         if !self.link.radio.profile.has_send_reports {
             // A sender that takes less than its share lets a standing queue drain.
@@ -321,13 +319,19 @@ impl Context {
     }
 
     /// Returns a delay of up to `max_ms` whose density doubles six times, so that few of many draw an early one.
-    pub fn draw_backoff_ms(&mut self, max_ms: Ms) -> Ms {
+    pub fn draw_backoff_ms(&mut self, max_ms: Ms) -> Ms
+    where
+        A: Writes<Random>,
+    {
         (max_ms as f64 * self.rng.random_range(1.0..64f64).log2() / 6.0) as Ms
     }
 
     /// Returns true if the channel has room for an optional frame: always on an uncongested one, and never
     /// on one that is congested or silent.
-    pub fn draw_slack(&mut self) -> bool {
+    pub fn draw_slack(&mut self) -> bool
+    where
+        A: Reads<Load> + Reads<Peers> + Writes<Random>,
+    {
         self.now_ms - self.peers.heard_ms < ROUND_MS
             && self
                 .rng
@@ -335,33 +339,51 @@ impl Context {
     }
 
     /// Returns how long the neighbours' frames wait for the air.
-    pub fn get_queue_delay_ms(&self) -> Ms {
+    pub fn get_queue_delay_ms(&self) -> Ms
+    where
+        A: Reads<Peers>,
+    {
         self.peers.queue_delay_ms
     }
 
     /// Returns the latency if airtime is worth more than time, and otherwise 0. Waits that save frames grow by it.
-    pub fn get_scarce_latency_ms(&self) -> Ms {
+    pub fn get_scarce_latency_ms(&self) -> Ms
+    where
+        A: Reads<Load> + Reads<Peers>,
+    {
         self.peers.get_latency_ms() * Ms::from(self.load.is_scarce())
     }
 
     /// Returns how much longer than on an ideal radio a bundle may take to leave its collector, if airtime is scarce.
-    pub fn get_repair_margin_ms(&self) -> Ms {
+    pub fn get_repair_margin_ms(&self) -> Ms
+    where
+        A: Reads<Load> + Reads<Peers>,
+    {
         (REPAIR_MARGIN_LATENCY_COUNT * self.get_scarce_latency_ms()).min(MAX_REPAIR_MARGIN_MS)
     }
 
     /// Returns whether the node's losses are its own, so that no repair for a neighbour serves it.
-    pub fn has_independent_loss(&self) -> bool {
+    pub fn has_independent_loss(&self) -> bool
+    where
+        A: Reads<Link> + Reads<Peers>,
+    {
         self.link.radio.profile.has_send_reports
             && self.peers.get_unsensed_loss() > INDEPENDENT_LOSS
     }
 
     /// Returns whether a late item is more likely queued than lost.
-    pub fn is_congested(&self) -> bool {
+    pub fn is_congested(&self) -> bool
+    where
+        A: Reads<Load>,
+    {
         self.load.congestion > 1.0
     }
 
     /// Returns how long a frame waits for a receipt if no other frame is heard in its dwell.
-    pub fn get_receipt_wait_ms(&self) -> Ms {
+    pub fn get_receipt_wait_ms(&self) -> Ms
+    where
+        A: Reads<Link> + Reads<Load> + Reads<Peers>,
+    {
         if !self.link.radio.has_sensor() {
             return RECEIPT_TIMEOUT_MS
                 + RECEIPT_LATENCY_COUNT * self.peers.get_latency_ms()
@@ -375,20 +397,29 @@ impl Context {
     }
 
     /// Returns whether the peer is selected, and the items that it lists exist.
-    pub fn is_reliable(&self, peer: &Peer) -> bool {
+    pub fn is_reliable(&self, peer: &Peer) -> bool
+    where
+        A: Reads<Selector>,
+    {
         peer.unfulfilled_count < MAX_UNFULFILLED_COUNT
             && !peer.is_suspect()
             && self.selector.is_selected(peer.unit, self.get_round())
     }
 
     /// Returns the heads of the units that share the node's channel.
-    pub fn iter_local_heads(&self) -> impl Iterator<Item = &Head> + Clone {
+    pub fn iter_local_heads(&self) -> impl Iterator<Item = &Head> + Clone
+    where
+        A: Reads<Replica>,
+    {
         (self.replica.ledger.iter_heads())
             .filter(|head| !self.replica.directory.is_imported(head.key.unit))
     }
 
     /// Returns whether nearly all live units' runs arrive, so that few origins have a reason to retry.
-    pub fn is_picture_fresh(&self) -> bool {
+    pub fn is_picture_fresh(&self) -> bool
+    where
+        A: Reads<Load> + Reads<Replica>,
+    {
         let far_delay_ms = self.timing.get_far_delay_ms();
         let max_age_ms = self.load.signing_interval as Ms * self.timing.slot_ms
             + BUNDLE_TIMEOUT_MS
@@ -405,7 +436,10 @@ impl Context {
     }
 
     /// Returns whether a run that is overdue is more likely lost than queued, or a copy costs nothing.
-    pub fn is_loss_likely(&self) -> bool {
+    pub fn is_loss_likely(&self) -> bool
+    where
+        A: Reads<Convergence> + Reads<Load> + Reads<Replica>,
+    {
         // One dead collector's runs suffice to make the picture stale.
         let is_channel_uncongested = self.load.congestion < MAX_LOSS_CONGESTION;
         self.now_ms - self.joined_ms >= JOIN_MS
@@ -414,7 +448,10 @@ impl Context {
                 || self.load.spare_forwarder_count > 0 && !self.is_congested())
     }
 
-    pub fn has_reliable_peer(&self) -> bool {
+    pub fn has_reliable_peer(&self) -> bool
+    where
+        A: Reads<Peers> + Reads<Selector>,
+    {
         (self.peers.iter())
             .any(|peer| self.now_ms - peer.heard_ms < ROUND_MS && self.is_reliable(peer))
     }
@@ -424,7 +461,10 @@ impl Context {
     pub fn select_voters<'a, Claim>(
         &'a self,
         claims: &'a BTreeMap<UnitId, (Claim, Ms)>,
-    ) -> impl Iterator<Item = &'a Claim> + Clone {
+    ) -> impl Iterator<Item = &'a Claim> + Clone
+    where
+        A: Reads<Peers> + Reads<Selector>,
+    {
         let recent = (claims.iter()).filter(|(_, (_, heard_ms))| self.now_ms - heard_ms < ROUND_MS);
         let is_reliable = |unit| (self.peers.get(unit)).is_some_and(|peer| self.is_reliable(peer));
         let has_reliable = recent.clone().any(|(unit, _)| is_reliable(*unit));
@@ -433,14 +473,20 @@ impl Context {
     }
 
     /// Returns true for about `2^attempt` of the node's neighbours.
-    pub fn draw_contention(&mut self, attempt: u32) -> bool {
+    pub fn draw_contention(&mut self, attempt: u32) -> bool
+    where
+        A: Reads<Selector> + Writes<Random>,
+    {
         let neighbour_count = self.selector.neighbour_count.max(1);
         self.rng.random_range(0..neighbour_count) < 1 << attempt.min(16)
     }
 
     /// Spends the airtime of `length` bytes from this node's part of `share`. The frame only helps
     /// if the channel has room for what it causes, so it costs more under congestion.
-    pub fn try_spend_share(&self, budget: &mut Budget, share: Share, length: usize) -> bool {
+    pub fn try_spend_share(&self, budget: &mut Budget, share: Share, length: usize) -> bool
+    where
+        A: Reads<Load> + Reads<Selector>,
+    {
         budget.set_rate(
             self.load.get_unit_rate(share.fraction),
             share.burst_count * self.load.get_cost(share.frame_bytes),
@@ -462,7 +508,10 @@ impl Context {
     }
 
     /// Drops the frame if an IP radio's queue is estimated to be full.
-    pub fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType, ticket: Ticket) {
+    pub fn transmit(&mut self, frame: Vec<u8>, frame_type: FrameType, ticket: Ticket)
+    where
+        A: Reads<Load> + Reads<Selector> + Writes<Link>,
+    {
         if !self.link.radio.profile.has_send_reports {
             // Broadcasts wait for an empty queue. The other frames are repeated by their tasks.
             let backlog = &mut self.link.radio.backlog;
@@ -480,7 +529,10 @@ impl Context {
     }
 
     /// As `transmit`, whatever the estimate of an IP radio's queue is.
-    pub fn transmit_at_once(&mut self, frame: Vec<u8>, frame_type: FrameType, ticket: Ticket) {
+    pub fn transmit_at_once(&mut self, frame: Vec<u8>, frame_type: FrameType, ticket: Ticket)
+    where
+        A: Reads<Selector> + Writes<Link>,
+    {
         tracing::debug!(
             ?frame_type,
             length = frame.len(),
@@ -491,7 +543,10 @@ impl Context {
     }
 
     /// Queues a live item. Returns its length, or `None` if it is not live.
-    pub fn push_item(&mut self, id: ItemId, is_own: bool) -> Option<usize> {
+    pub fn push_item(&mut self, id: ItemId, is_own: bool) -> Option<usize>
+    where
+        A: Writes<Outbox> + Writes<Store>,
+    {
         let item = self.store.get_mut(id)?;
         let live = item.live.as_mut().filter(|_| is_own || self.may_relay)?;
         live.is_pushed = true;
@@ -515,7 +570,10 @@ impl Context {
     }
 
     /// Drops the items that have expired or are superseded.
-    pub fn retire_items(&mut self) {
+    pub fn retire_items(&mut self)
+    where
+        A: Reads<Load> + Reads<Replica> + Writes<Outbox> + Writes<Store>,
+    {
         // A local run does not supersede a global one, which far units still need.
         let is_head = |unit, id, slot| {
             self.replica.ledger.get_head(unit).is_some_and(|head| {
@@ -548,7 +606,10 @@ impl Context {
     }
 
     /// Call it on evidence that `unit` is live, before its head changes.
-    pub fn observe_live_unit(&mut self, unit: UnitId) {
+    pub fn observe_live_unit(&mut self, unit: UnitId)
+    where
+        A: Reads<Replica> + Writes<Convergence> + Writes<Outbox>,
+    {
         let (cutoff, directory) = (
             self.timing.get_silence_cutoff(self.time.slot),
             &self.replica.directory,
@@ -570,54 +631,83 @@ impl Context {
     }
 
     /// Returns when an idle processor finishes the job.
-    pub fn start_verification(&mut self, verifier: Verifier, bundles: Vec<Bundle>) -> Ms {
+    pub fn start_verification(&mut self, verifier: Verifier, bundles: Vec<Bundle>) -> Ms
+    where
+        A: Reads<Activity>
+            + Reads<Replica>
+            + Reads<Selector>
+            + Writes<Random>
+            + Writes<Verifications>,
+    {
         let job = VerifyJob {
             bundles,
             weight_seed: self.rng.random(),
         };
         let expected_end_ms = self.now_ms + (job.estimate_micros() / 1000) as Ms;
+        let is_urgent = self.is_advertising();
         self.verifications.push(Verification {
             verifier,
             job,
-            is_urgent: self.is_advertising(),
+            is_urgent,
         });
         expected_end_ms
     }
 
-    pub fn decode_bundle(&self, bytes: &[u8]) -> Result<Bundle, CodecError> {
+    pub fn decode_bundle(&self, bytes: &[u8]) -> Result<Bundle, CodecError>
+    where
+        A: Reads<Replica>,
+    {
         decode_received_bundle(bytes, |key| self.replica.directory.get_certificate(key))
     }
 
     /// Decodes `bytes` as a node does that holds the refused certificates, if the bundle has such a key.
-    pub fn decode_with_refused_certificates(&self, bytes: &[u8]) -> Option<Bundle> {
+    pub fn decode_with_refused_certificates(&self, bytes: &[u8]) -> Option<Bundle>
+    where
+        A: Reads<Replica>,
+    {
         let refused = Some(&self.replica.refused_certificates).filter(|map| !map.is_empty())?;
         let resolve = |key| (refused.get(&key)).or(self.replica.directory.get_certificate(key));
         let bundle = decode_received_bundle(bytes, resolve).ok()?;
         self.has_refused_certificate(&bundle).then_some(bundle)
     }
 
-    pub fn has_refused_certificate(&self, bundle: &Bundle) -> bool {
+    pub fn has_refused_certificate(&self, bundle: &Bundle) -> bool
+    where
+        A: Reads<Replica>,
+    {
         let refused = &self.replica.refused_certificates;
         (bundle.runs().iter())
             .any(|run| refused.get(&run.certificate.key) == Some(&run.certificate))
     }
 
-    pub fn get_send_key(&mut self, unit: UnitId) -> Option<[u8; 16]> {
+    pub fn get_send_key(&mut self, unit: UnitId) -> Option<[u8; 16]>
+    where
+        A: Reads<Replica> + Writes<Link>,
+    {
         self.link.get_send_key(&self.replica, unit)
     }
 
-    pub fn get_receive_key(&mut self, unit: UnitId) -> Option<[u8; 16]> {
+    pub fn get_receive_key(&mut self, unit: UnitId) -> Option<[u8; 16]>
+    where
+        A: Reads<Replica> + Writes<Link>,
+    {
         self.link.get_receive_key(&self.replica, unit)
     }
 
     /// Call it only for a unit that signed a frame with data that no honest node sends.
-    pub fn blame_sender(&mut self, unit: UnitId) {
+    pub fn blame_sender(&mut self, unit: UnitId)
+    where
+        A: Reads<Replica> + Writes<Link> + Writes<Peers>,
+    {
         (self.link).ignore_sender(self.now_ms, &self.replica.directory, unit);
         self.peers.remove(unit);
     }
 
     /// Returns whether the node takes `unit` for a forwarder, a collector or a requester.
-    pub fn is_credible(&self, unit: UnitId) -> bool {
+    pub fn is_credible(&self, unit: UnitId) -> bool
+    where
+        A: Reads<Link> + Reads<Replica>,
+    {
         let directory = &self.replica.directory;
         unit != self.get_own_unit()
             && directory.get_trusted_kind(unit).is_some()
@@ -626,7 +716,10 @@ impl Context {
 
     /// Takes data in the name of `unit` that no honest node sends. If it was not signed, the node
     /// needs signatures for a while, and says so in its uplinks.
-    pub fn reject_data(&mut self, unit: UnitId, is_signed: bool) {
+    pub fn reject_data(&mut self, unit: UnitId, is_signed: bool)
+    where
+        A: Reads<Replica> + Writes<Link> + Writes<Peers>,
+    {
         if is_signed {
             self.blame_sender(unit);
         } else if let Some(peer) = self.peers.get_mut(unit) {
@@ -635,7 +728,10 @@ impl Context {
     }
 
     /// Returns whether `unit` is beyond the nominal range, and its last frames may be replays.
-    pub fn is_out_of_reach(&self, unit: UnitId) -> bool {
+    pub fn is_out_of_reach(&self, unit: UnitId) -> bool
+    where
+        A: Reads<Peers> + Reads<Replica> + Reads<Selector>,
+    {
         let (topology, own_index) = (&self.selector.topology, self.get_own_unit().to_index());
         let range_m = topology.get_range_m(own_index, unit.to_index());
         range_m > 0.0
@@ -647,7 +743,10 @@ impl Context {
     }
 
     /// Returns whether the node has its own reason to expect that `unit` forwards nothing of use.
-    pub fn is_distrusted(&self, unit: UnitId) -> bool {
+    pub fn is_distrusted(&self, unit: UnitId) -> bool
+    where
+        A: Reads<Link> + Reads<Peers> + Reads<Replica>,
+    {
         unit != self.get_own_unit() && (self.peers.is_suspect(unit) || !self.is_credible(unit))
     }
 }

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use crate::context::Context;
 use crate::parameters::*;
 use crate::state::outbox::{GenerationId, Outgoing};
+use crate::view::parts::{Load, Outbox};
+use crate::view::{Access, Reads, View, Writes};
 use crate::wire::item::{Item, compute_item_id};
 
 /// The rank of a rotated key's certificate. Bundles depend on it, so it does not wait for them.
@@ -17,7 +18,7 @@ const PUSH_CREDIT_BYTES: f64 = 12_000.0;
 /// The airtime of a pushed byte, with repeats and frame overhead.
 const PUSH_CREDIT_FACTOR: f64 = 2.2;
 
-impl Context {
+impl<A: Access> View<A> {
     /// Queues an item that is not live. The lowest `rank` is sent first, and notices have those below `ROTATION_RANK`.
     /// Returns its length, or 0 if it is queued or was just sent.
     pub fn queue_record_item(
@@ -25,7 +26,10 @@ impl Context {
         bytes: Arc<[u8]>,
         rank: u32,
         is_before_bundles: bool,
-    ) -> usize {
+    ) -> usize
+    where
+        A: Reads<Load> + Writes<Outbox>,
+    {
         let (id, length, outbox) = (compute_item_id(&bytes), bytes.len(), &mut self.outbox);
         if outbox.is_queued(id) || outbox.was_sent_since(id, self.now_ms - RESEND_GUARD_MS) {
             return 0;
@@ -60,7 +64,10 @@ impl Context {
     }
 
     /// Returns the bytes that are queued and not live, up to `max_rank`.
-    pub fn count_queued_record_bytes(&self, max_rank: u32) -> usize {
+    pub fn count_queued_record_bytes(&self, max_rank: u32) -> usize
+    where
+        A: Reads<Outbox>,
+    {
         let queued = self.outbox.queue.iter();
         let ahead = queued.filter(|item| !item.generation.is_live && item.rank <= max_rank);
         ahead.map(|item| item.bytes.len()).sum()

@@ -8,7 +8,7 @@ use firemesh_replica::item::ItemId;
 use firemesh_replica::ledger::{Head, HeadItem};
 use firemesh_types::{Monotonic, Ms, RadioProfile, Report, Slot, UnitKind};
 
-use crate::context::Context;
+use crate::view::NodeState;
 
 pub const SLOT_MS: Ms = 500;
 pub const SLOT: Slot = 100;
@@ -17,7 +17,7 @@ pub const UNIT_COUNT: u8 = 20;
 
 /// Returns the context of unit 0 at the start of `SLOT`, and all identities. The node has an IP
 /// radio, predicts the load of 600 units, and holds each unit's run of `head_slot`.
-pub fn create_context(head_slot: Slot) -> (Context, Vec<Arc<Identity>>) {
+pub fn create_context(head_slot: Slot) -> (NodeState, Vec<Arc<Identity>>) {
     let mut authority = Authority::new(&[1; 32], SLOT_MS as _);
     let enroll_unit = |index| {
         let identity = authority.enroll(&format!("unit-{index}"), UnitKind::Crew, &[index; 32]);
@@ -36,7 +36,7 @@ pub fn create_context(head_slot: Slot) -> (Context, Vec<Arc<Identity>>) {
         frame_overhead_bytes: 71,
         ..RadioProfile::default()
     };
-    let mut context = Context::new(&boot, radio, true, [0; 32]);
+    let mut context = NodeState::new(&boot, radio, true, [0; 32]);
     context.load.update(600, 600, 7.0, [1.0, 0.1], 0.4, false);
     context.load.signing_interval = 3;
     set_slot_age(&mut context, 0);
@@ -46,14 +46,14 @@ pub fn create_context(head_slot: Slot) -> (Context, Vec<Arc<Identity>>) {
     (context, identities)
 }
 
-pub fn set_slot_age(context: &mut Context, age_ms: Ms) {
+pub fn set_slot_age(context: &mut NodeState, age_ms: Ms) {
     context.now_ms = SLOT as Ms * SLOT_MS + age_ms;
     context.time.now = Monotonic::from_micros(context.now_ms as u64 * 1000);
     context.time.unix_ms = context.replica.get_incident().to_start_ms(SLOT) + age_ms;
     context.time.slot = SLOT + (age_ms / SLOT_MS) as Slot;
 }
 
-pub fn set_head(context: &mut Context, identity: &Identity, slot: Slot) {
+pub fn set_head(context: &mut NodeState, identity: &Identity, slot: Slot) {
     context.replica.ledger.set_head(Head {
         signed_slot: slot,
         max_used_slot: 0,

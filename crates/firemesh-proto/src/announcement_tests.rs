@@ -17,7 +17,7 @@ fn perimeter_version_that_is_never_delivered_stops_counting() {
     for second in 0..600 {
         set_slot_age(&mut context, second * 1000);
         let slot = context.time.slot;
-        reconciler.observe_digest(&mut context, UnitId(1), slot, &digest);
+        reconciler.observe_digest(&mut context.narrow(), UnitId(1), slot, &digest);
     }
     let version = (context.replica.spread).get_announced_perimeter_version(context.time.now);
     assert!(

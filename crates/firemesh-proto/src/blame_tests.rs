@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use firemesh_dissemination::context::{Context, Received, Verification};
+use firemesh_dissemination::context::Received;
+use firemesh_dissemination::state::verifications::Verification;
 use firemesh_dissemination::tasks::decoder::Decoder;
+use firemesh_dissemination::view::NodeState;
 use firemesh_dissemination::wire::item::{Item, compute_item_id, encode_fragments};
 use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_log::{
@@ -25,7 +27,7 @@ const SLOT: Slot = 100;
 const SENDER: UnitId = UnitId(1);
 
 /// Returns the context of unit 0 at the start of `SLOT`, and the identity of an insider.
-fn create_listener() -> (Context, Identity) {
+fn create_listener() -> (NodeState, Identity) {
     let mut authority = Authority::new(&[1; 32], 500);
     let [listener, _, insider] = [2, 3, 4].map(|seed| {
         (authority.enroll(&format!("Crew {seed}"), UnitKind::Crew, &[seed; 32])).unwrap()
@@ -74,7 +76,7 @@ fn a_collector_sends_its_bundle_and_not_a_stored_item_with_the_same_id() {
     let update = HashedUpdate::open_run(&insider.certificate, SLOT, Report::default(), None);
     let (bundle, item) = sign_bundle(&insider, update);
     context.store.insert(0, item.id, &Arc::from([0; 60]));
-    Acceptance::default().accept_bundle(&mut context, &bundle, &item, Source::Collector);
+    Acceptance::default().accept_bundle(&mut context.narrow(), &bundle, &item, Source::Collector);
     let queued = context.outbox.queue.iter().map(|queued| &queued.bytes);
     assert_eq!(Vec::from_iter(queued), [&item.bytes]);
 }
@@ -87,7 +89,7 @@ fn a_sender_is_blamed_only_for_fragments_whose_bytes_it_sent() {
         let mut reconciler = Reconciler::new(context.replica.identity.clone());
         let items = encode_fragments(false, &[1; 200], 120);
         for (bytes, sender) in std::iter::zip(&items, [first_sender, SENDER]) {
-            reconciler.add_fragment(&mut context, sender, bytes, true);
+            reconciler.add_fragment(&mut context.narrow(), sender, bytes, true);
         }
         assert_eq!(context.is_credible(SENDER), is_credible, "{first_sender}");
     }
@@ -107,7 +109,7 @@ fn a_cut_run_that_is_live_only_by_the_listeners_clock_brings_no_blame() {
         let (_, mut item) = sign_bundle(&insider, HashedUpdate::new(&insider.certificate, update));
         item.sender = Some(SENDER);
         let id = item.id;
-        Intake::default().add_bundle(&mut context, item, true);
+        Intake::default().add_bundle(&mut context.narrow(), item, true);
         assert_eq!(context.store.contains(id), is_taken);
         assert!(context.is_credible(SENDER));
     }
@@ -136,12 +138,16 @@ fn a_bundle_with_a_conflicting_id_brings_blame_only_if_neither_certificate_verif
         let (_, mut item) = sign_bundle(signer, update);
         item.sender = Some(SENDER);
         let mut intake = Intake::default();
-        intake.add_bundle(&mut context, item, true);
+        intake.add_bundle(&mut context.narrow(), item, true);
         for _ in 0..2 {
             context.now_ms += LIVE_MS;
-            intake.poll(&mut context);
-            for Verification { job, .. } in std::mem::take(&mut context.verifications) {
-                intake.handle_verdicts(&mut context, &mut Acceptance::default(), job.run());
+            intake.poll(&mut context.narrow());
+            for Verification { job, .. } in std::mem::take(&mut *context.verifications) {
+                intake.handle_verdicts(
+                    &mut context.narrow(),
+                    &mut Acceptance::default(),
+                    job.run(),
+                );
             }
         }
         assert_eq!(context.is_credible(SENDER), !is_forged, "{kind:?}");
@@ -180,8 +186,8 @@ fn parity_yields_only_items_that_its_sender_combined() {
         };
         (sent.iter()).for_each(|bytes| parity.add_item(compute_item_id(bytes), bytes));
         let mut decoder = Decoder::default();
-        decoder.add_parity(&context, SENDER, parity, true);
-        let (_, is_signed, items) = decoder.take_items(&context).unwrap();
+        decoder.add_parity(&context.narrow(), SENDER, parity, true);
+        let (_, is_signed, items) = decoder.take_items(&context.narrow()).unwrap();
         is_signed && items.iter().any(|bytes| *bytes != sent[1])
     };
     assert!(!is_misattributed(&sent[0], 0));

@@ -1,7 +1,8 @@
 //! The operations that need both the replica and the link, which know nothing of each other's changes.
 
 use firemesh_clock::{TimeChange, TimeSource};
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::view::parts::{Link, Outputs, Random, Replica};
+use firemesh_dissemination::view::{NodeState, View, Writes};
 use firemesh_log::{Record, encode_bundle_proof};
 use firemesh_replica::{RecordError, ReplicaBoot};
 use firemesh_sync::Collection;
@@ -11,7 +12,7 @@ use firemesh_types::{FeedEvent, KeyId, LinkId, Monotonic, ProtocolStatus, UnitId
 use crate::tasks::offset_heads::update_head_offsets;
 use crate::{Boot, Input, Output};
 
-pub fn start_context(boot: &Boot) -> Context {
+pub fn start_context(boot: &Boot) -> NodeState {
     let replica_boot = ReplicaBoot {
         identity: &boot.identity,
         roster: &boot.roster,
@@ -19,11 +20,11 @@ pub fn start_context(boot: &Boot) -> Context {
         now: boot.now,
         wall_clock_ms: boot.wall_clock_ms,
     };
-    Context::new(&replica_boot, boot.radio, boot.may_relay, boot.seed)
+    NodeState::new(&replica_boot, boot.radio, boot.may_relay, boot.seed)
 }
 
 /// Handles the inputs that no task needs to see. Call it for every input.
-pub fn handle_replica_input(context: &mut Context, now: Monotonic, input: &Input<'_>) {
+pub fn handle_replica_input(context: &mut NodeState, now: Monotonic, input: &Input<'_>) {
     let (replica, outputs) = (&mut context.replica, &mut context.outputs);
     let schedule = &mut context.link.hop_schedule;
     replica.flush_outputs(outputs);
@@ -58,7 +59,11 @@ pub fn handle_replica_input(context: &mut Context, now: Monotonic, input: &Input
 }
 
 /// Saves records, switches hop keys and makes the node's own update. Returns the next deadline.
-pub fn poll_replica(context: &mut Context, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
+pub fn poll_replica(
+    context: &mut NodeState,
+    now: Monotonic,
+    outputs: &mut Vec<Output>,
+) -> Monotonic {
     context.replica.flush_outputs(&mut context.outputs);
     update_time(context, now);
     context.replica.poll_records(now, &mut context.outputs);
@@ -78,7 +83,7 @@ pub fn poll_replica(context: &mut Context, now: Monotonic, outputs: &mut Vec<Out
     (context.replica).limit_deadline(time.to_monotonic(hop_deadline_ms.min(log_deadline_ms)))
 }
 
-pub fn drain_outputs(context: &mut Context, outputs: &mut Vec<Output>) {
+pub fn drain_outputs(context: &mut NodeState, outputs: &mut Vec<Output>) {
     use firemesh_link::Output as LinkOutput;
     use firemesh_replica::Output as ReplicaOutput;
 
@@ -114,7 +119,7 @@ pub fn drain_outputs(context: &mut Context, outputs: &mut Vec<Output>) {
 }
 
 /// Returns the status fields that do not depend on the live path.
-pub fn get_replica_status(context: &Context, now: Monotonic) -> ProtocolStatus {
+pub fn get_replica_status(context: &NodeState, now: Monotonic) -> ProtocolStatus {
     let (replica, schedule) = (&context.replica, &context.link.hop_schedule);
     let pending_hop_key = schedule.get_pending_change();
     // A key that was just submitted takes effect at the next poll.
@@ -138,13 +143,17 @@ pub fn get_replica_status(context: &Context, now: Monotonic) -> ProtocolStatus {
     }
 }
 
-pub fn add_record(context: &mut Context, is_proof: bool, bytes: &[u8]) -> Result<(), RecordError> {
+pub fn add_record(
+    context: &mut View<impl Writes<Link> + Writes<Outputs> + Writes<Random> + Writes<Replica>>,
+    is_proof: bool,
+    bytes: &[u8],
+) -> Result<(), RecordError> {
     add_record_from(context, None, is_proof, bytes)
 }
 
 /// `sender` has signed every frame that brought `bytes`.
 pub fn add_record_from(
-    context: &mut Context,
+    context: &mut View<impl Writes<Link> + Writes<Outputs> + Writes<Random> + Writes<Replica>>,
     sender: Option<UnitId>,
     is_proof: bool,
     bytes: &[u8],
@@ -169,17 +178,29 @@ pub fn add_record_from(
 }
 
 /// Marks `key` if the encoded bundles prove that it lied. Returns whether it is marked.
-pub fn try_prove(context: &mut Context, key: KeyId, encoded_bundles: &[&[u8]]) -> bool {
-    if context.replica.directory.get_proof(key).is_none()
-        && add_record(context, true, &encode_bundle_proof(key, encoded_bundles)).is_ok()
-    {
-        (context.replica.spread.unconfirmed_ids).insert(compute_proof_id(key), Collection::Proofs);
+pub fn try_prove(
+    context: &mut View<impl Writes<Outputs> + Writes<Random> + Writes<Replica>>,
+    key: KeyId,
+    encoded_bundles: &[&[u8]],
+) -> bool {
+    let (replica, now) = (&mut *context.replica, context.time.now);
+    if replica.directory.get_proof(key).is_none() {
+        let proof = encode_bundle_proof(key, encoded_bundles);
+        let (rng, outputs) = (&mut *context.rng, &mut context.outputs);
+        if (replica.add_held_record(now, None, true, &proof, rng, outputs)).is_ok() {
+            (replica.spread.unconfirmed_ids).insert(compute_proof_id(key), Collection::Proofs);
+        }
     }
-    context.replica.directory.get_proof(key).is_some()
+    replica.directory.get_proof(key).is_some()
 }
 
 /// Takes the time in a frame that `unit` has signed.
-pub fn observe_peer_time(context: &mut Context, unit: UnitId, time_ms: UnixMs, source: TimeSource) {
+pub fn observe_peer_time(
+    context: &mut View<impl Writes<Link> + Writes<Outputs> + Writes<Replica>>,
+    unit: UnitId,
+    time_ms: UnixMs,
+    source: TimeSource,
+) {
     let now = context.time.now;
     if (context.replica.clock).observe_frame(now, unit, time_ms, source) {
         update_time(context, now);
@@ -187,12 +208,18 @@ pub fn observe_peer_time(context: &mut Context, unit: UnitId, time_ms: UnixMs, s
 }
 
 /// Applies what the clock has observed.
-pub fn update_time(context: &mut Context, now: Monotonic) {
+pub fn update_time(
+    context: &mut View<impl Writes<Link> + Writes<Outputs> + Writes<Replica>>,
+    now: Monotonic,
+) {
     let change = context.replica.update_time(now, &mut context.outputs);
     apply_time_change(context, change);
 }
 
-fn apply_time_change(context: &mut Context, change: Option<TimeChange>) {
+fn apply_time_change(
+    context: &mut View<impl Writes<Link> + Writes<Replica>>,
+    change: Option<TimeChange>,
+) {
     if let Some(change) = change {
         context.link.hop_schedule.apply_time_change(change);
         update_head_offsets(context);

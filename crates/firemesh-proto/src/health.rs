@@ -1,7 +1,12 @@
 //! Completes the driver's health report with the radio's state, and limits its airtime.
 
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
 use firemesh_types::{Ms, UnitHealth};
+
+define_context! {
+    read: [Load],
+    write: [Replica],
+}
 
 /// The most that the whole fleet's reports take of the channel.
 const HEALTH_SHARE: f64 = 0.007;

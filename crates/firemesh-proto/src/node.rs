@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use firemesh_dissemination::context::{Context, Received, Verifier, to_own_item};
+use firemesh_dissemination::context::{Received, to_own_item};
 use firemesh_dissemination::rounds::RoundTiming;
 use firemesh_dissemination::state::load::estimate_forwarder_set_size;
 use firemesh_dissemination::state::peers::Peer;
+use firemesh_dissemination::state::verifications::Verifier;
 use firemesh_dissemination::tasks::acknowledger::Acknowledger;
 use firemesh_dissemination::tasks::collector::Collector;
 use firemesh_dissemination::tasks::decoder::Decoder;
@@ -17,6 +18,7 @@ use firemesh_dissemination::tasks::origin::Origin;
 use firemesh_dissemination::tasks::pruner::prune_item;
 use firemesh_dissemination::tasks::puller::Puller;
 use firemesh_dissemination::tasks::transmitter::Transmitter;
+use firemesh_dissemination::view::NodeState;
 use firemesh_dissemination::wire::broadcast::{Broadcast, is_unsigned};
 use firemesh_dissemination::wire::item::{Item, compute_item_id};
 use firemesh_dissemination::wire::uplink::Uplink;
@@ -53,7 +55,7 @@ use crate::wire::sync_frame::decode_sync_body;
 use crate::{Boot, Input, Output, Protocol, WireFormat};
 
 pub struct RotatingNode {
-    pub(crate) context: Context,
+    pub(crate) context: NodeState,
     admission: Admission,
     acknowledger: Acknowledger,
     origin: Origin,
@@ -138,17 +140,14 @@ impl RotatingNode {
         }
         if kind == FrameKind::KeyRequest {
             return (self.time_challenger)
-                .handle_frame(context, sender, body)
+                .handle_frame(&mut context.narrow(), sender, body)
                 .map(|()| false);
         }
         if !context.replica.directory.has_current(sender) || sender == context.get_own_unit() {
             return Err(DropReason::UnknownSender);
         }
-        (self.link_reporter).observe_sender(
-            context,
-            sender,
-            has_current_time(context, kind, frame),
-        );
+        let is_current = has_current_time(context, kind, frame);
+        (self.link_reporter).observe_sender(&mut context.narrow(), sender, is_current);
         match kind {
             FrameKind::Acknowledgement => {
                 let code = decode_acknowledgement(body).ok_or(DropReason::Malformed)?;
@@ -158,11 +157,17 @@ impl RotatingNode {
             }
             // A marked unit's position is still shown, as untrusted.
             FrameKind::Uplink => {
-                let result = self.collector.handle_uplink(context, sender, frame);
+                let result = self
+                    .collector
+                    .handle_uplink(&mut context.narrow(), sender, frame);
                 if result == Ok(true) {
-                    self.reachability.observe_uplink(context, sender, frame);
+                    self.reachability
+                        .observe_uplink(&mut context.narrow(), sender, frame);
                 }
-                if let Some(due_ms) = self.near_units.observe_uplink(context, sender, frame) {
+                if let Some(due_ms) =
+                    self.near_units
+                        .observe_uplink(&context.narrow(), sender, frame)
+                {
                     self.tasks_due_ms = self.tasks_due_ms.min(due_ms);
                 }
                 return result;
@@ -171,17 +176,25 @@ impl RotatingNode {
             FrameKind::Broadcast => {
                 let is_signed = !is_unsigned(frame);
                 let (stamp, broadcast) = match is_signed {
-                    true => self.admission.admit_broadcast(context, sender, frame)?,
-                    false => self.admission.admit_unsigned(context, sender, body)?,
+                    true => self
+                        .admission
+                        .admit_broadcast(&mut context.narrow(), sender, frame)?,
+                    false => self
+                        .admission
+                        .admit_unsigned(&mut context.narrow(), sender, body)?,
                 };
                 if let Some(acknowledgers) = broadcast.acknowledgers {
-                    (self.acknowledger).observe_data(context, get_code(stamp), &acknowledgers);
+                    (self.acknowledger).observe_data(
+                        &context.narrow(),
+                        get_code(stamp),
+                        &acknowledgers,
+                    );
                 }
                 self.handle_broadcast(sender, stamp, broadcast, is_signed, frame.len());
             }
             FrameKind::Request | FrameKind::Sync | FrameKind::KeyRequest => {
                 self.answers.handle_request(
-                    context,
+                    &mut context.narrow(),
                     &mut self.live_volunteer,
                     &mut self.puller,
                     sender,
@@ -201,12 +214,18 @@ impl RotatingNode {
                 return Err(DropReason::UnknownSender);
             }
             if context.replica.directory.has_current(sender) {
-                self.link_reporter.observe_sender(context, sender, false);
+                self.link_reporter
+                    .observe_sender(&mut context.narrow(), sender, false);
             }
-            (self.time_challenger).observe_hop_key_epoch(context, status.hop_key_epoch);
+            (self.time_challenger).observe_hop_key_epoch(&context.narrow(), status.hop_key_epoch);
         }
-        let result =
-            (self.reconciler).handle_message(context, &self.contact, sender, &message, credential);
+        let result = (self.reconciler).handle_message(
+            &mut context.narrow(),
+            &self.contact,
+            sender,
+            &message,
+            credential,
+        );
         if self.reconciler.has_new_records() {
             self.replica_due = context.time.now;
         }
@@ -231,7 +250,8 @@ impl RotatingNode {
                     && kind != FrameKind::Sync
                     && sender != self.context.get_own_unit()
                 {
-                    let due_ms = (self.reconciler).observe_unverified_sender(&self.context, sender);
+                    let due_ms =
+                        (self.reconciler).observe_unverified_sender(&self.context.narrow(), sender);
                     self.tasks_due_ms = self.tasks_due_ms.min(due_ms);
                 }
             }
@@ -273,7 +293,8 @@ impl RotatingNode {
                 )
             });
         }
-        self.origin.handle_broadcast(context, sender, &broadcast);
+        self.origin
+            .handle_broadcast(&mut context.narrow(), sender, &broadcast);
         context.observe_live_unit(sender);
         let is_reliable = (context.peers.get(sender))
             .is_some_and(|peer| context.is_reliable(peer) && !peer.is_stray());
@@ -292,8 +313,9 @@ impl RotatingNode {
             - 2 * delay_ms.max(context.peers.delay_ms)
             - 2 * context.load.get_frame_ms()
             - RECEIPT_MARGIN_MS;
-        if exchange_receipts(context, sender, stamp.sequence, &broadcast) && is_signed {
-            self.reachability.observe_receipt(context);
+        if exchange_receipts(&mut context.narrow(), sender, stamp.sequence, &broadcast) && is_signed
+        {
+            self.reachability.observe_receipt(&context.narrow());
         }
         audit_pushes(context, sender, &broadcast);
         for bytes in broadcast.items {
@@ -302,7 +324,7 @@ impl RotatingNode {
         if let Some(parity) = broadcast.parity {
             if parity.is_live {
                 self.puller.observe_window(
-                    &self.context,
+                    &self.context.narrow(),
                     sender,
                     &parity,
                     broadcast.is_busy,
@@ -310,11 +332,13 @@ impl RotatingNode {
                 );
             }
             self.decoder
-                .add_parity(&self.context, sender, parity, is_signed);
+                .add_parity(&self.context.narrow(), sender, parity, is_signed);
         }
         if has_data {
-            self.puller.observe_data(&self.context, sender);
-            while let Some((holder, is_signed, items)) = self.decoder.take_items(&self.context) {
+            self.puller.observe_data(&self.context.narrow(), sender);
+            while let Some((holder, is_signed, items)) =
+                self.decoder.take_items(&self.context.narrow())
+            {
                 if items.is_empty() && !is_signed {
                     self.context.reject_data(holder, false);
                 }
@@ -325,7 +349,8 @@ impl RotatingNode {
         }
         if let Some(digest) = broadcast.digest {
             let context = &mut self.context;
-            self.puller.observe_digest(context, sender, &digest);
+            self.puller
+                .observe_digest(&mut context.narrow(), sender, &digest);
             let is_listed = |id| digest.items.iter().any(|(other, _)| *other == id);
             if is_reliable {
                 // Few neighbours list a local bundle.
@@ -336,15 +361,17 @@ impl RotatingNode {
                 (context.outbox)
                     .confirm_own_items(covered_ms - 3 * SHORT_VERIFY_BATCH_MS, is_listed);
             }
-            (self.reachability).observe_listing(context, digest.items.iter().map(|(id, _)| *id));
+            (self.reachability)
+                .observe_listing(&context.narrow(), digest.items.iter().map(|(id, _)| *id));
             (self.fork_audit).observe_listing(sender, is_listed);
-            if self.intake.is_awaiting_rotation(context) {
-                self.reconciler.await_rotation(context);
+            if self.intake.is_awaiting_rotation(&context.narrow()) {
+                self.reconciler.await_rotation(&context.narrow());
             }
-            let ordering = self
-                .reconciler
-                .observe_digest(context, sender, slot, &digest.sync);
-            self.live_volunteer.observe_digest(context, sender, &digest);
+            let ordering =
+                self.reconciler
+                    .observe_digest(&mut context.narrow(), sender, slot, &digest.sync);
+            self.live_volunteer
+                .observe_digest(&mut context.narrow(), sender, &digest);
             self.acceptance
                 .catch_up
                 .observe_digest(context.now_ms, sender, ordering);
@@ -366,10 +393,10 @@ impl RotatingNode {
         {
             return;
         }
-        self.reachability.observe_listing(context, [id]);
+        self.reachability.observe_listing(&context.narrow(), [id]);
         self.fork_audit.observe_listing(sender, |other| other == id);
         let is_new = !context.store.contains(id);
-        let is_requested = is_new && self.puller.observe_item(context, sender, id);
+        let is_requested = is_new && self.puller.observe_item(&mut context.narrow(), sender, id);
         let received = || Received {
             id,
             bytes: bytes.clone(),
@@ -380,8 +407,10 @@ impl RotatingNode {
             None => context.blame_sender(sender),
             Some(Item::Fragment(_)) => {
                 context.store.insert(context.now_ms, id, &bytes);
-                self.transmitter.count_heard_records(context, bytes.len());
-                let head_item = (self.reconciler).add_fragment(context, sender, &bytes, is_new);
+                self.transmitter
+                    .count_heard_records(&context.narrow(), bytes.len());
+                let head_item =
+                    (self.reconciler).add_fragment(&mut context.narrow(), sender, &bytes, is_new);
                 if self.reconciler.has_new_records() {
                     self.replica_due = context.time.now;
                 }
@@ -391,33 +420,48 @@ impl RotatingNode {
             }
             Some(_) if !is_new => {}
             Some(Item::Bundle(_)) => {
-                self.fork_audit.observe_bundle(context, received());
-                self.intake.add_bundle(context, received(), is_requested);
+                self.fork_audit
+                    .observe_bundle(&context.narrow(), received());
+                self.intake
+                    .add_bundle(&mut context.narrow(), received(), is_requested);
             }
             Some(Item::Notice(notice)) => {
                 context.store.insert(context.now_ms, id, &bytes);
-                self.fork_audit.handle_notice(context, &notice, &received());
+                self.fork_audit
+                    .handle_notice(&mut context.narrow(), &notice, &received());
                 self.replica_due = context.time.now;
             }
         }
         (self.context.store).count_copy(self.context.now_ms, id, sender);
-        prune_item(&mut self.context, id);
+        prune_item(&mut self.context.narrow(), id);
     }
 
     fn handle_verdicts(&mut self, job_id: u64, verdicts: Vec<Verdict>) {
         let (context, acceptance) = (&mut self.context, &mut self.acceptance);
         match Verifier::from_repr(job_id) {
-            Some(Verifier::Intake) => self.intake.handle_verdicts(context, acceptance, verdicts),
-            Some(Verifier::Collector) => {
-                self.collector
-                    .handle_verdicts(context, verdicts, &mut |context, bundle, item| {
-                        acceptance.accept_bundle(context, bundle, item, Source::Collector)
-                    })
+            Some(Verifier::Intake) => {
+                self.intake
+                    .handle_verdicts(&mut context.narrow(), acceptance, verdicts)
             }
-            Some(Verifier::NearUnits) => self.near_units.handle_verdicts(context, verdicts),
+            Some(Verifier::Collector) => {
+                for (bundle, item) in self
+                    .collector
+                    .handle_verdicts(&mut context.narrow(), verdicts)
+                {
+                    acceptance.accept_bundle(
+                        &mut context.narrow(),
+                        &bundle,
+                        &item,
+                        Source::Collector,
+                    );
+                }
+            }
+            Some(Verifier::NearUnits) => self
+                .near_units
+                .handle_verdicts(&mut context.narrow(), verdicts),
             None => {
                 if let Some(gateway) = self.gateway.as_mut().filter(|_| job_id == GATEWAY_JOB_ID) {
-                    gateway.handle_verdicts(context, acceptance, verdicts);
+                    gateway.handle_verdicts(&mut context.narrow(), acceptance, verdicts);
                 }
             }
         }
@@ -456,14 +500,14 @@ impl RotatingNode {
             context.load.disturbed_ms = context.now_ms;
         }
         context.selector.peer_codes = context.peers.find_range_codes(context.now_ms);
-        let range_codes = self.link_reporter.measure_ranges(context);
+        let range_codes = self.link_reporter.measure_ranges(&mut context.narrow());
         if context.selector.advance(
             self.slot,
             &context.replica.directory,
             range_codes,
             is_disturbed,
         ) {
-            self.link_reporter.correct_own_role(context);
+            self.link_reporter.correct_own_role(&mut context.narrow());
             context.sectors.update(&context.selector.topology);
             context.link.radio.decay_reordering();
             let replica = &mut context.replica;
@@ -472,7 +516,7 @@ impl RotatingNode {
                     .as_ref()
                     .unwrap_or(&replica.identity.certificate.net),
             );
-            let local_count = update_import_load(context);
+            let local_count = update_import_load(&mut context.narrow());
             let heard_count = context
                 .iter_local_heads()
                 .filter(|head| context.get_slot_age_ms(head.slot) < COVERAGE_RETENTION_MS)
@@ -500,7 +544,8 @@ impl RotatingNode {
             );
             context.update_thinning();
             context.peers.decay_failures();
-            self.link_reporter.update_link_report(context, range_codes);
+            self.link_reporter
+                .update_link_report(&mut context.narrow(), range_codes);
             if context.replica.clock.has_gnss_time() {
                 context
                     .replica
@@ -520,9 +565,11 @@ impl RotatingNode {
                 "round started"
             );
         }
-        self.link_reporter.replace_absent_forwarders(context);
-        self.link_reporter.forward_on_omitted_link(context);
-        LinkReporter::yield_to_drones(context);
+        self.link_reporter
+            .replace_absent_forwarders(&mut context.narrow());
+        self.link_reporter
+            .forward_on_omitted_link(&mut context.narrow());
+        LinkReporter::yield_to_drones(&mut context.narrow());
         let is_joining = context.now_ms - context.joined_ms < 2 * ROUND_MS
             && context.peers.iter().next().is_some();
         // A fleet that starts together is silent until it may sign.
@@ -547,33 +594,36 @@ impl RotatingNode {
             (context.load).agree_on_stride(&context.peers.list_signing_intervals(context.now_ms)),
         );
         let heads = (context.replica.take_stored_heads(context.time).into_iter()).map(to_own_item);
-        for item in heads.chain(self.origin.take_silent_run(context)) {
-            self.intake.add_bundle(context, item, true);
+        for item in heads.chain(self.origin.take_silent_run(&context.narrow())) {
+            self.intake.add_bundle(&mut context.narrow(), item, true);
         }
         self.live_volunteer
-            .look_for_unconnected(context, &self.link_reporter);
-        self.acceptance.catch_up.poll(context, &self.link_reporter);
-        self.fork_audit.start_slot(context);
-        self.reachability.start_slot(context);
+            .look_for_unconnected(&mut context.narrow(), &self.link_reporter);
+        self.acceptance
+            .catch_up
+            .poll(&mut context.narrow(), &self.link_reporter);
+        self.fork_audit.start_slot(&mut context.narrow());
+        self.reachability.start_slot(&context.narrow());
     }
 
     fn poll_tasks(&mut self) {
-        self.context.wake_ms =
+        self.context.timer.wake_ms =
             self.context.now_ms + self.context.timing.slot_ms - self.context.time.slot_elapsed_ms;
         if self.context.time.slot != self.slot {
             self.start_slot();
         }
         if let Some(gateway) = &mut self.gateway
-            && gateway.poll(&mut self.context, &mut self.acceptance)
+            && gateway.poll(&mut self.context.narrow(), &mut self.acceptance)
         {
             self.replica_due = self.context.time.now;
         }
         let context = &mut self.context;
         while let Some((ticket, is_clear)) = context.link.radio.take_outcome(context.now_ms) {
             match ticket {
-                Ticket::Uplink => self.origin.handle_outcome(context, is_clear),
+                Ticket::Uplink => self.origin.handle_outcome(&mut context.narrow(), is_clear),
                 Ticket::Data(sequence) => {
-                    self.transmitter.handle_outcome(context, sequence, is_clear)
+                    self.transmitter
+                        .handle_outcome(&mut context.narrow(), sequence, is_clear)
                 }
                 Ticket::None => {}
             }
@@ -582,39 +632,49 @@ impl RotatingNode {
             context.is_due(outcome_ms);
         }
         for (sender, unit) in self.acceptance.new_silent_heads.drain(..) {
-            self.reconciler.observe_silent_head(context, sender, unit);
+            self.reconciler
+                .observe_silent_head(&mut context.narrow(), sender, unit);
         }
-        self.acknowledger.poll(context);
-        self.failover.poll(context);
-        let is_known = self.origin.is_known(context);
-        if self.reconciler.poll(context, &self.contact, is_known) {
-            self.intake.retry_blocked(context);
+        self.acknowledger.poll(&mut context.narrow());
+        self.failover.poll(&mut context.narrow());
+        let is_known = self.origin.is_known(&context.narrow());
+        if self
+            .reconciler
+            .poll(&mut context.narrow(), &self.contact, is_known)
+        {
+            self.intake.retry_blocked(&mut context.narrow());
         }
-        if !self.reconciler.is_introducing(context, is_known) {
-            self.origin
-                .poll(context, &mut self.collector, &self.link_reporter);
+        if !self.reconciler.is_introducing(&context.narrow(), is_known) {
+            self.origin.poll(
+                &mut context.narrow(),
+                &mut self.collector,
+                &self.link_reporter,
+            );
         }
-        self.collector.poll(context);
-        self.intake.poll(context);
-        (self.near_units).poll(context, &mut self.acceptance);
-        self.fork_audit.poll(context);
-        self.puller.poll(context, &self.decoder);
-        self.transmitter
-            .poll(context, &self.link_reporter, &mut self.collector);
-        self.time_challenger.poll(context);
-        self.reachability.poll(context);
-        self.tasks_due_ms = context.wake_ms;
+        self.collector.poll(&mut context.narrow());
+        self.intake.poll(&mut context.narrow());
+        (self.near_units).poll(&mut context.narrow(), &mut self.acceptance);
+        self.fork_audit.poll(&mut context.narrow());
+        self.puller.poll(&mut context.narrow(), &self.decoder);
+        self.transmitter.poll(
+            &mut context.narrow(),
+            &self.link_reporter,
+            &mut self.collector,
+        );
+        self.time_challenger.poll(&mut context.narrow());
+        self.reachability.poll(&context.narrow());
+        self.tasks_due_ms = context.timer.wake_ms;
     }
 }
 
 /// Returns `None` while the node hears no forwarder.
-fn get_frame_loss(context: &Context) -> Option<f64> {
+fn get_frame_loss(context: &NodeState) -> Option<f64> {
     let is_heard = context.now_ms - context.peers.heard_ms < COLLECTOR_TIMEOUT_MS;
     context.peers.frame_loss.filter(|_| is_heard)
 }
 
 /// Returns whether `frame` states a time, and that is too recent for it to be refused as a replay.
-fn has_current_time(context: &Context, kind: FrameKind, frame: &[u8]) -> bool {
+fn has_current_time(context: &NodeState, kind: FrameKind, frame: &[u8]) -> bool {
     let age_ms = match kind {
         FrameKind::Uplink => Uplink::decode(frame, context.time.slot)
             .map(|uplink| context.get_slot_age_ms(uplink.slot + 1).max(0)),
@@ -625,7 +685,7 @@ fn has_current_time(context: &Context, kind: FrameKind, frame: &[u8]) -> bool {
     age_ms.is_some_and(|age_ms| age_ms.abs() <= FRAME_AGE_MS)
 }
 
-fn audit_pushes(context: &mut Context, sender: UnitId, broadcast: &Broadcast) {
+fn audit_pushes(context: &mut NodeState, sender: UnitId, broadcast: &Broadcast) {
     let timeout_ms = CLAIM_TIMEOUT_MS
         + TIMEOUT_DELAY_COUNT * context.peers.delay_ms
         + (IDLE_FRAME_COUNT * context.load.get_frame_ms() as f64) as Ms
@@ -659,7 +719,7 @@ fn audit_pushes(context: &mut Context, sender: UnitId, broadcast: &Broadcast) {
 
 /// Returns whether an authentic frame shows that its dwell is clear. A flooder's own frames arrive
 /// in jammed dwells too.
-fn check_witness(context: &mut Context, header: Header) -> bool {
+fn check_witness(context: &mut NodeState, header: Header) -> bool {
     let (now_ms, dwell) = (context.now_ms, context.link.radio.get_dwell());
     let is_selected = (context.selector).is_selected(header.sender, context.get_round());
     match (header.kind, context.peers.get_mut(header.sender).zip(dwell)) {
@@ -741,7 +801,7 @@ impl Protocol for RotatingNode {
                         .then(|| self.link_reporter.list_overheard(context).len() as u16),
                     loss_percent: get_frame_loss(context).map(|loss| (100.0 * loss).round() as u8),
                 };
-                offer_health(context, health);
+                offer_health(&mut context.narrow(), health);
             }
             input => {
                 self.replica_due = now;

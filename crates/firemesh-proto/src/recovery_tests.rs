@@ -1,6 +1,6 @@
 //! The steps that recover a lost run or bundle before its deadline, on a busy channel.
 
-use firemesh_dissemination::context::{Context, Received};
+use firemesh_dissemination::context::Received;
 use firemesh_dissemination::parameters::{
     MAX_VERIFY_PAUSE_MS, OPEN_REQUEST_COUNT, RETRY_MS, SHED_CONGESTION, SHED_DISTANCE_M,
     SIGNING_INTERVAL_CONGESTION, VERIFY_MARGIN_MS,
@@ -10,6 +10,7 @@ use firemesh_dissemination::state::store::LiveItem;
 use firemesh_dissemination::tasks::decoder::Decoder;
 use firemesh_dissemination::tasks::puller::Puller;
 use firemesh_dissemination::testing::*;
+use firemesh_dissemination::view::NodeState;
 use firemesh_dissemination::wire::broadcast::{Broadcast, Digest};
 use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_link::Output;
@@ -44,7 +45,7 @@ fn a_small_far_bundle_is_shed_only_while_the_picture_is_late() {
 }
 
 /// Returns the slot ages at which the node asks for an item that a holder lists and never sends.
-fn list_request_ages_ms(context: &mut Context) -> Vec<Ms> {
+fn list_request_ages_ms(context: &mut NodeState) -> Vec<Ms> {
     let (mut puller, holder) = (Puller::default(), UnitId(1));
     let broadcast = Broadcast {
         duty_mask: 0xf,
@@ -65,8 +66,8 @@ fn list_request_ages_ms(context: &mut Context) -> Vec<Ms> {
         (context.peers).observe_broadcast(now_ms, holder, age_ms as u16, &broadcast, round);
         // The holder delivers other items, so it is not given up.
         context.peers.get_mut(holder).unwrap().unanswered_count = 0;
-        puller.observe_digest(context, holder, &digest);
-        puller.poll(context, &Decoder::default());
+        puller.observe_digest(&mut context.narrow(), holder, &digest);
+        puller.poll(&mut context.narrow(), &Decoder::default());
         context.link.drain_outputs().any(is_request)
     };
     (0..2 * ROUND_MS).filter(sends_request).collect()
@@ -101,7 +102,7 @@ fn congestion_adds_no_fix_once_the_predicted_signing_interval_has_risen() {
 fn measure_verification_pause_ms(delay_ms: Ms) -> Option<Ms> {
     let (mut context, identities) = create_context(SLOT - 6);
     let mut intake = Intake::default();
-    let add_run = |intake: &mut Intake, context: &mut Context, origin| {
+    let add_run = |intake: &mut Intake, context: &mut NodeState, origin| {
         let bytes = encode_bundle_item(&encode_bundle(&sign_run(origin)));
         let item = Received {
             id: compute_item_id(&bytes),
@@ -109,10 +110,10 @@ fn measure_verification_pause_ms(delay_ms: Ms) -> Option<Ms> {
             is_signed: true,
             sender: None,
         };
-        intake.add_bundle(context, item, true);
+        intake.add_bundle(&mut context.narrow(), item, true);
     };
-    let take_job = |intake: &mut Intake, context: &mut Context| {
-        intake.poll(context);
+    let take_job = |intake: &mut Intake, context: &mut NodeState| {
+        intake.poll(&mut context.narrow());
         context
             .verifications
             .pop()
@@ -122,7 +123,7 @@ fn measure_verification_pause_ms(delay_ms: Ms) -> Option<Ms> {
     let job = take_job(&mut intake, &mut context)?;
     let (duration_ms, verdicts) = ((job.estimate_micros() / 1000) as Ms + delay_ms, job.run());
     set_slot_age(&mut context, duration_ms);
-    intake.handle_verdicts(&mut context, &mut Acceptance::default(), verdicts);
+    intake.handle_verdicts(&mut context.narrow(), &mut Acceptance::default(), verdicts);
     add_run(&mut intake, &mut context, &identities[2]);
     (0..ROUND_MS).find(|pause_ms| {
         set_slot_age(&mut context, duration_ms + pause_ms);

@@ -1,5 +1,6 @@
 //! The state that the live path's tasks share. Nothing here sends a frame on its own.
 
+pub mod activity;
 pub mod convergence;
 pub mod load;
 pub mod outbox;
@@ -11,3 +12,4 @@ pub mod selector;
 pub mod store;
 pub mod thinning;
 pub mod verification_pacer;
+pub mod verifications;

@@ -7,10 +7,15 @@ use firemesh_link::acknowledgement::{Code, encode_acknowledgement};
 use firemesh_link::radio::Ticket;
 use firemesh_types::{FrameType, UnitId};
 
-use crate::context::Context;
+use crate::define_context;
 use crate::parameters::*;
 use crate::tasks::link_reporter::LinkReporter;
 use crate::wire::broadcast::MAX_ACKNOWLEDGER_COUNT;
+
+define_context! {
+    read: [Load, Peers, Replica, Selector],
+    write: [Link, Timer],
+}
 
 const MAX_PENDING_COUNT: usize = 16;
 

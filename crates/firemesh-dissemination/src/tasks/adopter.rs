@@ -8,9 +8,14 @@ use firemesh_link::budget::Budget;
 use firemesh_log::Bundle;
 use firemesh_types::{Slot, UnitId};
 
-use crate::context::Context;
+use crate::define_context;
 use crate::parameters::*;
 use crate::wire::uplink::Uplink;
+
+define_context! {
+    read: [Convergence, Link, Load, RepairClock, Replica, Selector],
+    write: [Random, Timer],
+}
 
 const MAX_OVERHEARD_COUNT: usize = 1024;
 /// An origin that is heard this often in one slot gets no answer from its collector.
@@ -117,6 +122,7 @@ impl Adopter {
 mod tests {
     use super::*;
     use crate::testing::{SLOT, create_context, set_slot_age, sign_run};
+    use crate::view::NodeState;
 
     const BACKUP_AGE_MS: Ms = 300;
     /// The turn of a forwarder that is 1000 m from the origin.
@@ -124,7 +130,7 @@ mod tests {
 
     /// A node with a fresh picture that overhears unit 1.
     struct Listener {
-        context: Context,
+        context: NodeState,
         adopter: Adopter,
         bundle: Bundle,
     }
@@ -149,7 +155,7 @@ mod tests {
             let uplink = Uplink::decode(&frame, SLOT).unwrap();
             let backup_ms = self.context.get_repair_ms() + BACKUP_AGE_MS;
             (self.adopter)
-                .observe_uplink(&mut self.context, UnitId(1), &uplink, backup_ms)
+                .observe_uplink(&mut self.context.narrow(), UnitId(1), &uplink, backup_ms)
                 .is_some()
         }
 
@@ -159,7 +165,7 @@ mod tests {
                 set_slot_age(&mut self.context, *age_ms);
                 !self
                     .adopter
-                    .take_due_runs(&mut self.context, |_, _| is_needed)
+                    .take_due_runs(&mut self.context.narrow(), |_, _| is_needed)
                     .is_empty()
             })
         }

@@ -5,9 +5,14 @@ use std::collections::BTreeMap;
 use firemesh_link::budget::Budget;
 use firemesh_types::{UnitId, UnixMs};
 
-use crate::context::Context;
+use crate::define_context;
 use crate::parameters::*;
 use crate::wire::request::{Envelope, Request};
+
+define_context! {
+    read: [Link, Peers, Replica],
+    write: [],
+}
 
 #[derive(Default)]
 pub struct Allowances {

@@ -13,19 +13,25 @@ use firemesh_replica::item::encode_bundle_item;
 use firemesh_replica::ledger::Comparison;
 use firemesh_types::{KeyId, Slot, UnitId, find_percentile};
 
-use crate::context::{Context, Received, Verifier};
+use crate::context::Received;
+use crate::define_context;
 use crate::forwarder_set::compute_rendezvous_hash;
 use crate::parameters::*;
 use crate::rounds::RoundTiming;
 use crate::state::sectors::is_safely_linked;
+use crate::state::verifications::Verifier;
 use crate::tasks::adopter::Adopter;
+use crate::view::parts::{Link, Load, Peers, Random, Replica, Selector, Timer};
+use crate::view::{Reads, View, Writes};
 use crate::wire::broadcast::MAX_POLL_COUNT;
 use crate::wire::item::{NOTICE_OVERHEAD_BYTES, compute_item_id};
 use crate::wire::poll::Poll;
 use crate::wire::uplink::Uplink;
 
-/// Hands a bundle that this node has summed to its replica.
-pub type AcceptBundle<'a> = dyn FnMut(&mut Context, &VerifiedBundle, &Received) + 'a;
+define_context! {
+    read: [Convergence, Load, Peers, RepairClock, Sectors, Selector],
+    write: [Activity, Link, Random, Replica, Timer, Verifications],
+}
 
 /// Two runs of one origin and slot are a proof, and more add nothing.
 const MAX_VERSION_COUNT: usize = 2;
@@ -80,7 +86,11 @@ impl Collector {
         self.slots.values().any(|state| state.due_ms.is_some())
     }
 
-    pub fn add_own_run(&mut self, context: &mut Context, bundle: &VerifiedBundle) {
+    pub fn add_own_run(
+        &mut self,
+        context: &mut View<impl Reads<Load> + Reads<Peers> + Reads<Replica> + Writes<Random>>,
+        bundle: &VerifiedBundle,
+    ) {
         let state = self.slots.entry(bundle.slot()).or_default();
         state.add_uplink(context, Bundle::clone(bundle), 0);
     }
@@ -121,7 +131,8 @@ impl Collector {
         }
         let Some(tag_index) = tag_index else {
             let backup_ms = get_backup_ms(context, uplink.slot);
-            let adoption = (self.adopter).observe_uplink(context, origin, &uplink, backup_ms);
+            let adoption =
+                (self.adopter).observe_uplink(&mut context.narrow(), origin, &uplink, backup_ms);
             return adoption.map(|()| false).ok_or(DropReason::NotAddressed);
         };
         let state = self.slots.entry(uplink.slot).or_default();
@@ -211,7 +222,12 @@ impl Collector {
             }
         }
         if !self.is_verifying {
-            due_bundles.extend(self.adopter.take_due_runs(context, is_needed));
+            due_bundles.extend(
+                self.adopter
+                    .take_due_runs(&mut context.narrow(), |context, bundle| {
+                        is_needed(context, bundle)
+                    }),
+            );
         }
         if !due_bundles.is_empty() {
             self.is_verifying = true;
@@ -219,7 +235,7 @@ impl Collector {
         }
     }
 
-    pub fn is_poll_due(&mut self, context: &mut Context) -> bool {
+    pub fn is_poll_due(&mut self, context: &mut View<impl Reads<Replica> + Writes<Timer>>) -> bool {
         let mut is_due = false;
         for (&slot, state) in &mut self.slots {
             is_due |= state.is_polling(context, slot) && context.is_due(state.poll_ms);
@@ -228,7 +244,18 @@ impl Collector {
     }
 
     /// Returns the polls for a frame that is about to be sent, in up to `room` bytes. One that is not yet due joins it too.
-    pub fn take_polls(&mut self, context: &mut Context, mut room: usize) -> Vec<Poll> {
+    pub fn take_polls(
+        &mut self,
+        context: &mut View<
+            impl Reads<Link>
+            + Reads<Load>
+            + Reads<Peers>
+            + Reads<Replica>
+            + Reads<Selector>
+            + Writes<Timer>,
+        >,
+        mut room: usize,
+    ) -> Vec<Poll> {
         let samples = Vec::from_iter(
             (self.round_trips_ms.iter())
                 .filter(|(_, arrived_ms)| context.now_ms - arrived_ms < 2 * ROUND_MS)
@@ -287,12 +314,12 @@ impl Collector {
         polls
     }
 
+    /// Returns the bundles that the node has summed, for it to accept.
     pub fn handle_verdicts(
         &mut self,
         context: &mut Context,
         verdicts: Vec<Verdict>,
-        accept_bundle: &mut AcceptBundle,
-    ) {
+    ) -> Vec<(VerifiedBundle, Received)> {
         self.is_verifying = false;
         self.adopter
             .count_failures(verdicts.iter().filter(|verdict| verdict.is_err()).count());
@@ -328,9 +355,11 @@ impl Collector {
             .values()
             .map(Vec::as_slice)
             .chain(conflicting.chunks(1));
+        let mut bundles = Vec::new();
         for singles in parts.filter(|singles| !singles.is_empty()) {
-            publish_bundles(context, accept_bundle, singles);
+            sum_bundles(context, singles, &mut bundles);
         }
+        bundles
     }
 }
 
@@ -365,7 +394,7 @@ impl SlotState {
             })
     }
 
-    fn is_polling(&mut self, context: &Context, slot: Slot) -> bool {
+    fn is_polling(&mut self, context: &View<impl Reads<Replica>>, slot: Slot) -> bool {
         if context.now_ms >= self.poll_ms {
             let is_open = context.get_slot_age_ms(slot) < EXPECTATION_MS;
             let ledger = &context.replica.ledger;
@@ -412,7 +441,12 @@ impl SlotState {
     }
 
     /// A rogue can recruit many nodes for one run, so each waits a random time for another's bundle.
-    fn add_uplink(&mut self, context: &mut Context, bundle: Bundle, max_backoff_ms: Ms) {
+    fn add_uplink(
+        &mut self,
+        context: &mut View<impl Reads<Load> + Reads<Peers> + Reads<Replica> + Writes<Random>>,
+        bundle: Bundle,
+        max_backoff_ms: Ms,
+    ) {
         let (now_ms, window_ms) = (context.now_ms, context.load.get_uplink_window_ms());
         let age_ms = context.get_slot_age_ms(bundle.slot());
         if self.seen.is_empty() && self.expected.is_empty() {
@@ -437,17 +471,17 @@ impl SlotState {
     }
 }
 
-fn get_collect_margin_ms(context: &Context) -> Ms {
+fn get_collect_margin_ms(context: &View<impl Reads<Load> + Reads<Peers>>) -> Ms {
     (context.get_repair_margin_ms() / 2).min(MAX_COLLECT_MARGIN_MS)
 }
 
-fn get_bundle_interval_ms(context: &Context) -> Ms {
+fn get_bundle_interval_ms(context: &View<impl Reads<Load> + Reads<Peers>>) -> Ms {
     let interval_ms =
         BUNDLE_INTERVAL_MS + get_collect_margin_ms(context) + context.load.get_fading_margin_ms();
     (context.load.scale_wait_ms(interval_ms)).min(MAX_BUNDLE_INTERVAL_MS)
 }
 
-fn get_first_bundle_age_ms(context: &Context) -> Ms {
+fn get_first_bundle_age_ms(context: &View<impl Reads<Load> + Reads<Peers>>) -> Ms {
     context.load.get_uplink_window_ms()
         + context.load.get_collect_ms()
         + 2 * context.get_queue_delay_ms()
@@ -472,7 +506,7 @@ fn get_key(single: &Bundle) -> KeyId {
 }
 
 /// Returns whether an uplink is its origin's newest run, or contradicts one.
-fn is_needed(context: &Context, single: &Bundle) -> bool {
+fn is_needed(context: &View<impl Reads<Replica>>, single: &Bundle) -> bool {
     let run = &single.runs()[0];
     let (key, directory) = (run.certificate.key, &context.replica.directory);
     match context.replica.ledger.compare_run(run) {
@@ -510,10 +544,10 @@ fn is_plausible_recruit(context: &Context, origin: UnitId, round: u64) -> bool {
 }
 
 /// Sums `singles` into as few bundles as fit a frame, with room to be sent as evidence.
-fn publish_bundles(
+fn sum_bundles(
     context: &mut Context,
-    accept_bundle: &mut AcceptBundle,
     singles: &[VerifiedBundle],
+    bundles: &mut Vec<(VerifiedBundle, Received)>,
 ) {
     let merged = (singles.len() <= MAX_BUNDLE_MEMBERS)
         .then(|| VerifiedBundle::merge(singles).ok())
@@ -538,12 +572,12 @@ fn publish_bundles(
             );
             // The origins may have no other source of bundles.
             context.advertise_for(ROUND_MS);
-            accept_bundle(context, &bundle, &item);
+            bundles.push((bundle, item));
         }
         None if singles.len() > 1 => {
             let (first, second) = singles.split_at(singles.len() / 2);
-            publish_bundles(context, accept_bundle, first);
-            publish_bundles(context, accept_bundle, second);
+            sum_bundles(context, first, bundles);
+            sum_bundles(context, second, bundles);
         }
         None => {}
     }

@@ -3,9 +3,14 @@
 use firemesh_replica::item::ItemId;
 use firemesh_types::{Ms, Slot, UnitId};
 
-use crate::context::Context;
+use crate::define_context;
 use crate::parameters::LIVE_MS;
 use crate::wire::parity::{MAX_UNKNOWN_SYMBOL_COUNT, Parity, count_symbols, solve_items};
+
+define_context! {
+    read: [Store],
+    write: [],
+}
 
 const MAX_SYSTEM_COUNT: usize = 64;
 const MAX_EQUATION_COUNT: usize = 48;

@@ -6,9 +6,14 @@
 
 use firemesh_link::budget::Budget;
 
-use crate::context::Context;
+use crate::define_context;
 use crate::parameters::*;
 use crate::state::outbox::Outgoing;
+
+define_context! {
+    read: [Link, Load, Peers, RepairClock, Store],
+    write: [Outbox, Timer],
+}
 
 /// Of the channel, for all forwarders.
 const SHARE: f64 = 0.1;
@@ -119,7 +124,7 @@ mod tests {
         let mut sent_count = 0;
         for age_ms in age_ms..age_ms + 200 {
             set_slot_age(&mut context, age_ms);
-            early_copies.queue_copies(&mut context);
+            early_copies.queue_copies(&mut context.narrow());
             if let Some(item) = context.outbox.queue.pop() {
                 sent_count += 1;
                 (context.outbox).count_plain(context.now_ms, sent_count, vec![item]);

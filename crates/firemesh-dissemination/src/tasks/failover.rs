@@ -4,9 +4,16 @@
 
 use firemesh_types::UnitId;
 
-use crate::context::Context;
+use crate::define_context;
 use crate::parameters::*;
 use crate::state::peers::Peer;
+use crate::view::parts::{Activity, Load, Peers, Selector};
+use crate::view::{Reads, View};
+
+define_context! {
+    read: [Activity, Load, Peers],
+    write: [Outbox, Selector, Store],
+}
 
 #[derive(Default)]
 pub struct Failover {
@@ -50,9 +57,13 @@ impl Failover {
 }
 
 /// Returns whether `peer` is a long-range forwarder of consecutive rounds, and silent while other units are heard.
-pub fn has_forwarder_failed(context: &Context, peer: &Peer) -> bool {
+pub fn has_forwarder_failed(
+    context: &View<impl Reads<Activity> + Reads<Load> + Reads<Peers> + Reads<Selector>>,
+    peer: &Peer,
+) -> bool {
     let (selector, round) = (&context.selector, context.get_round());
-    let silence_ms = context.overheard_ms - peer.heard_ms.max(context.silence_end_ms);
+    let silence_ms =
+        context.activity.overheard_ms - peer.heard_ms.max(context.activity.silence_end_ms);
     let congested_ms = CONGESTED_SILENCE_MS * (context.load.get_peak_congestion() - 1.0);
     let timeout_ms = FORWARDER_SILENCE_MS
         + FORWARDER_SILENCE_DELAY_COUNT * context.get_queue_delay_ms()
@@ -71,12 +82,13 @@ mod tests {
     use super::*;
     use crate::state::store::LiveItem;
     use crate::testing::{ITEM_ID, SLOT, create_context, set_slot_age};
+    use crate::view::NodeState;
     use crate::wire::broadcast::Broadcast;
 
     const FORWARDER: UnitId = UnitId(1);
 
     /// Returns a repeater that alone can replace `MEMBER`, which was last heard at the start of `SLOT`. It holds a bundle.
-    fn create_standby() -> Context {
+    fn create_standby() -> NodeState {
         let (mut context, _) = create_context(SLOT);
         let (now_ms, round) = (context.now_ms, context.get_round());
         (context.selector).advance(SLOT, &context.replica.directory, [0; 2], false);
@@ -115,10 +127,10 @@ mod tests {
             [(500, 0, false), (700, 0, true), (700, 500, false)]
         {
             let mut context = create_standby();
-            context.silence_end_ms = context.now_ms + blackout_end_ms;
+            context.activity.silence_end_ms = context.now_ms + blackout_end_ms;
             set_slot_age(&mut context, silence_ms);
-            context.overheard_ms = context.now_ms;
-            Failover::default().poll(&mut context);
+            context.activity.overheard_ms = context.now_ms;
+            Failover::default().poll(&mut context.narrow());
             assert_eq!(
                 context.outbox.is_queued(ITEM_ID),
                 expected,

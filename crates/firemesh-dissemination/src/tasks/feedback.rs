@@ -6,9 +6,14 @@
 use firemesh_link::receipts::Receipt;
 use firemesh_types::{UnitId, mix_pair};
 
-use crate::context::Context;
+use crate::define_context;
 use crate::parameters::*;
 use crate::wire::broadcast::Broadcast;
+
+define_context! {
+    read: [Activity, Load, Peers, RepairClock, Replica, Selector],
+    write: [Link, Outbox, Timer],
+}
 
 /// The time from a frame to the next probe on an uncongested channel. It grows after every third probe.
 const PROBE_INTERVAL_MS: Ms = 45;
@@ -134,6 +139,8 @@ fn get_receipt_life_ms(context: &Context) -> Ms {
 
 #[cfg(test)]
 mod tests {
+    use crate::view::NodeState;
+
     use firemesh_link::radio::Ticket;
 
     use super::*;
@@ -141,14 +148,14 @@ mod tests {
 
     const PEER: UnitId = UnitId(1);
 
-    fn create_forwarder() -> Context {
+    fn create_forwarder() -> NodeState {
         let (mut context, _) = create_context(SLOT);
         context.selector.forced_round = u64::MAX;
         context.load.is_past_capacity = false;
         context
     }
 
-    fn send_data(context: &mut Context, sequence: u16) {
+    fn send_data(context: &mut NodeState, sequence: u16) {
         let (now_ms, radio) = (context.now_ms, &mut context.link.radio);
         radio.add_sent_frame(now_ms, sequence, 1.0);
         radio.push_frame(now_ms, Ticket::Data(sequence));
@@ -156,10 +163,10 @@ mod tests {
     }
 
     /// Returns the slot's age when a frame is first due.
-    fn find_due_age_ms(feedback: &Feedback, context: &mut Context) -> Option<Ms> {
+    fn find_due_age_ms(feedback: &Feedback, context: &mut NodeState) -> Option<Ms> {
         (0..500).find(|age_ms| {
             set_slot_age(context, *age_ms);
-            feedback.is_due(context)
+            feedback.is_due(&mut context.narrow())
         })
     }
 
@@ -197,13 +204,16 @@ mod tests {
                 items: vec![&[0]; item_count],
                 ..Broadcast::default()
             };
-            exchange_receipts(&mut context, PEER, 5, &broadcast);
+            exchange_receipts(&mut context.narrow(), PEER, 5, &broadcast);
             let age_ms = find_due_age_ms(&feedback, &mut context);
             assert_eq!(age_ms.is_some(), is_probe || item_count > 0);
             if let Some(age_ms) = age_ms {
                 assert!((RECEIPT_HOLD_MS..RECEIPT_HOLD_MS + RECEIPT_SPREAD_MS).contains(&age_ms));
-                assert_eq!(take_receipts(&mut context, 1), [Receipt::new(PEER, 5, 0)]);
-                assert!(!feedback.is_due(&mut context));
+                assert_eq!(
+                    take_receipts(&mut context.narrow(), 1),
+                    [Receipt::new(PEER, 5, 0)]
+                );
+                assert!(!feedback.is_due(&mut context.narrow()));
             }
         }
     }
@@ -217,7 +227,10 @@ mod tests {
                 receipts: vec![Receipt::new(unit, 5, 0)],
                 ..Broadcast::default()
             };
-            assert_eq!(exchange_receipts(&mut context, PEER, 0, &broadcast), is_own);
+            assert_eq!(
+                exchange_receipts(&mut context.narrow(), PEER, 0, &broadcast),
+                is_own
+            );
             let outcome = context.link.radio.take_outcome(context.now_ms);
             assert!(
                 outcome == is_own.then_some((Ticket::Data(5), true)),

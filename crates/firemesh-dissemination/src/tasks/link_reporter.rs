@@ -4,12 +4,19 @@ use firemesh_log::{LinkReport, MAX_UNHEARD_COUNT};
 use firemesh_types::{LinkModel, Slot, UnitId};
 use rand::Rng;
 
-use crate::context::Context;
+use crate::define_context;
 use crate::forwarder_set::{Graph, compute_rendezvous_hash};
 use crate::parameters::*;
 use crate::rounds::RoundTiming;
 use crate::state::peers::Peer;
 use crate::state::selector::{decode_max_range, encode_range};
+use crate::view::parts::{Link, Load, Peers, Replica, Selector};
+use crate::view::{Reads, View};
+
+define_context! {
+    read: [Link, Load, Peers],
+    write: [Activity, Outbox, Random, Replica, Selector],
+}
 
 /// A range that grew by this many steps is reported at once.
 const URGENT_STEP_COUNT: u8 = 4;
@@ -20,7 +27,7 @@ const SUFFICIENT_DRONE_COUNT: usize = 3;
 /// A reported unit stays in the link report up to this many ranges away, so that one at the edge is reported once.
 const RETENTION_RANGE_RATIO: f32 = 1.1;
 const MAX_BRIDGE_TARGET_COUNT: usize = 16;
-const MIN_ESTABLISHED_MEMBER_COUNT: usize = 2;
+const MIN_ESTABLISHED_FORWARDER_COUNT: usize = 2;
 const OVERHEARD_MS: Ms = 3000;
 const OVERHEARD_SLOT_COUNT: Ms = 3;
 const MIN_OVERHEARD_RANGE_UNIT_COUNT: usize = 32;
@@ -28,7 +35,7 @@ const MIN_OVERHEARD_RANGE_UNIT_COUNT: usize = 32;
 #[derive(Default)]
 pub struct LinkReporter {
     /// By unit.
-    links: Vec<Link>,
+    links: Vec<LinkSamples>,
     /// For crews and drones: the longest link of the previous window and of this one.
     signed_codes: [[u8; 2]; 2],
     overheard_codes: [u8; 2],
@@ -47,7 +54,7 @@ pub struct LinkReporter {
 }
 
 #[derive(Clone, Copy)]
-struct Link {
+struct LinkSamples {
     /// When a frame last claimed to be from the unit. Nothing authenticates that.
     overheard_ms: Ms,
     /// The same for a frame with a current time. Anyone can replay older ones, out of range too.
@@ -62,7 +69,7 @@ struct Link {
     is_unheard: bool,
 }
 
-impl Link {
+impl LinkSamples {
     const NEW: Self = Self {
         overheard_ms: NEVER,
         current_frame_ms: NEVER,
@@ -104,12 +111,12 @@ impl LinkReporter {
         if !has_current_time && is_channel_idle(context) {
             return;
         }
-        let silence_ms = now_ms - std::mem::replace(&mut context.overheard_ms, now_ms);
+        let silence_ms = now_ms - std::mem::replace(&mut context.activity.overheard_ms, now_ms);
         if silence_ms > ROUND_MS {
             self.silence_end_ms = now_ms;
         }
         if silence_ms > MIN_SHARED_SILENCE_MS {
-            context.silence_end_ms = now_ms;
+            context.activity.silence_end_ms = now_ms;
         }
         let link = self.get_link(unit);
         (link.current_frame_ms, link.is_newly_overheard) = (now_ms, true);
@@ -126,7 +133,10 @@ impl LinkReporter {
     }
 
     /// During a flood any name is overheard, so the picture must make the link plausible.
-    pub fn list_overheard(&self, context: &Context) -> Vec<UnitId> {
+    pub fn list_overheard(
+        &self,
+        context: &View<impl Reads<Link> + Reads<Replica> + Reads<Selector>>,
+    ) -> Vec<UnitId> {
         let (topology, own_index) = (
             &context.selector.topology,
             context.get_own_unit().to_index(),
@@ -268,7 +278,8 @@ impl LinkReporter {
             let has_declined = |peer: &Peer| peer.knows_round(round) && !peer.claims_duty(round);
             // A blackout silences all units alike.
             is_uncongested(context)
-                && context.overheard_ms - self.get_current_frame_ms(*unit).max(self.silence_end_ms)
+                && context.activity.overheard_ms
+                    - self.get_current_frame_ms(*unit).max(self.silence_end_ms)
                     > timeout_ms
                 || context.now_ms - context.joined_ms >= JOIN_MS
                     && selector.is_forwarder(*unit, round)
@@ -509,9 +520,9 @@ impl LinkReporter {
         units
     }
 
-    fn get_link(&mut self, unit: UnitId) -> &mut Link {
+    fn get_link(&mut self, unit: UnitId) -> &mut LinkSamples {
         if self.links.len() <= unit.to_index() {
-            self.links.resize(unit.to_index() + 1, Link::NEW);
+            self.links.resize(unit.to_index() + 1, LinkSamples::NEW);
         }
         &mut self.links[unit.to_index()]
     }
@@ -545,7 +556,9 @@ fn list_bridge_targets(context: &Context) -> Vec<usize> {
     targets
 }
 
-pub fn build_link_model(context: &Context) -> LinkModel {
+pub fn build_link_model(
+    context: &View<impl Reads<Link> + Reads<Peers> + Reads<Selector>>,
+) -> LinkModel {
     let blocked = (0..).map(UnitId).zip(&context.selector.topology.blocked);
     let links = blocked.flat_map(|(unit, others)| others.iter().map(move |other| [unit, *other]));
     let mut blocked_links = Vec::from_iter(links.filter(|[first, second]| first < second));
@@ -566,7 +579,8 @@ fn has_joined_established_mesh(context: &Context) -> bool {
     let forwarders = context.peers.iter().filter(|peer| {
         get_kind_index(context, peer.unit) == 1 && peer.was_on_duty() && !peer.is_suspect()
     });
-    context.selector.peer_codes[2].is_some() && forwarders.count() >= MIN_ESTABLISHED_MEMBER_COUNT
+    context.selector.peer_codes[2].is_some()
+        && forwarders.count() >= MIN_ESTABLISHED_FORWARDER_COUNT
 }
 
 /// Until they have a picture, the drones that are first by rendezvous hash forward. Each heard forwarder
@@ -628,7 +642,7 @@ fn is_crew_forwarder_set(context: &Context) -> bool {
 }
 
 /// Returns whether a neighbour's silence says something of that neighbour.
-fn is_uncongested(context: &Context) -> bool {
+fn is_uncongested(context: &View<impl Reads<Load> + Reads<Peers>>) -> bool {
     context.load.congestion < DISTURBED_CONGESTION
         && context.peers.frame_loss <= Some(MAX_REPLACEMENT_LOSS)
         && context.now_ms - context.joined_ms >= JOIN_MS
@@ -636,7 +650,9 @@ fn is_uncongested(context: &Context) -> bool {
 
 /// Returns whether the node may forward outside the forwarder set. All nodes may see a reason together, so
 /// only as many of the fleet may as fit, and only while a missing run says nothing of the channel.
-pub fn may_use_spare_airtime(context: &Context) -> bool {
+pub fn may_use_spare_airtime(
+    context: &View<impl Reads<Load> + Reads<Peers> + Reads<Replica> + Reads<Selector>>,
+) -> bool {
     let period = context.get_round() / FORCED_ROUND_COUNT;
     let rank = compute_rendezvous_hash(period, context.get_own_unit().to_index())
         % context.selector.topology.known.count_ones(..).max(1) as u64;

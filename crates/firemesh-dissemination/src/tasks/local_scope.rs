@@ -3,8 +3,13 @@
 use firemesh_replica::item::ItemId;
 use firemesh_types::UnitId;
 
-use crate::context::Context;
+use crate::define_context;
 use crate::parameters::*;
+
+define_context! {
+    read: [Activity, Link, Peers, Replica, Selector],
+    write: [Store],
+}
 
 /// Ends the life of a local bundle that no listener needs from this node. Returns whether the item is still live.
 pub fn limit_scope(context: &mut Context, id: ItemId) -> bool {
@@ -83,7 +88,7 @@ mod tests {
                 .store
                 .count_copy(context.now_ms, ITEM_ID, UnitId(*sender));
         }
-        let is_kept = limit_scope(&mut context, ITEM_ID);
+        let is_kept = limit_scope(&mut context.narrow(), ITEM_ID);
         assert_eq!(context.store.iter_live().count(), usize::from(is_kept));
         is_kept
     }

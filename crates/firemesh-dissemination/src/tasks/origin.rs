@@ -10,7 +10,8 @@ use firemesh_replica::report_health;
 use firemesh_types::{FrameType, Slot, UnitId};
 use rand::Rng;
 
-use crate::context::{Context, Received, to_own_item};
+use crate::context::{Received, to_own_item};
+use crate::define_context;
 use crate::forwarder_set::compute_rendezvous_hash;
 use crate::parameters::*;
 use crate::rounds::RoundTiming;
@@ -21,6 +22,11 @@ use crate::tasks::failover::has_forwarder_failed;
 use crate::tasks::link_reporter::LinkReporter;
 use crate::wire::broadcast::Broadcast;
 use crate::wire::uplink::Uplink;
+
+define_context! {
+    read: [Activity, Convergence, Load, Peers, RepairClock, Sectors, Selector],
+    write: [Link, Outputs, Random, Replica, Timer],
+}
 
 #[derive(Default)]
 pub struct Origin {
@@ -314,12 +320,8 @@ impl Origin {
         };
         self.decided_slot = slot;
         // Out of range, no bundle returns the run, so the node takes its path and its health from here.
-        (context.replica.history).append_to_segment(
-            slot,
-            &encode_bundle(&bundle),
-            &mut context.outputs,
-        );
-        report_health(&bundle.runs()[0], &mut context.outputs);
+        (context.replica.history).append_to_segment(slot, &encode_bundle(&bundle), context.outputs);
+        report_health(&bundle.runs()[0], context.outputs);
         let last = self.run.take();
         self.was_last_bundled = last
             .as_ref()

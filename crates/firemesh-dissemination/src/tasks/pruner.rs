@@ -5,12 +5,17 @@
 
 use firemesh_replica::item::ItemId;
 
-use crate::context::Context;
+use crate::define_context;
 use crate::tasks::local_scope::limit_scope;
+
+define_context! {
+    read: [Activity, Link, Peers, RepairClock, Replica, Selector],
+    write: [Outbox, Store],
+}
 
 /// Call it when a copy of the item has arrived.
 pub fn prune_item(context: &mut Context, id: ItemId) {
-    limit_scope(context, id);
+    limit_scope(&mut context.narrow(), id);
     if context.repair_clock.get_rate() >= 1.0 || !context.outbox.is_queued(id) {
         return;
     }
@@ -38,6 +43,8 @@ pub fn prune_item(context: &mut Context, id: ItemId) {
 
 #[cfg(test)]
 mod tests {
+    use crate::view::NodeState;
+
     use firemesh_types::UnitId;
 
     use super::*;
@@ -46,7 +53,7 @@ mod tests {
     use crate::wire::broadcast::Broadcast;
 
     /// Returns a congested forwarder with a queued item. Its neighbours are 1 and 2 in the east, and 3 and 4 in the west.
-    fn create_forwarder() -> Context {
+    fn create_forwarder() -> NodeState {
         let (mut context, _) = create_context(SLOT);
         let topology = &mut context.selector.topology;
         topology.ranges_m = [1000.0; 3];
@@ -71,12 +78,12 @@ mod tests {
     }
 
     /// Returns whether the item is dropped after a copy from each of `senders`.
-    fn receive_copies(context: &mut Context, senders: &[u16]) -> bool {
+    fn receive_copies(context: &mut NodeState, senders: &[u16]) -> bool {
         for sender in senders {
             context
                 .store
                 .count_copy(context.now_ms, ITEM_ID, UnitId(*sender));
-            prune_item(context, ITEM_ID);
+            prune_item(&mut context.narrow(), ITEM_ID);
         }
         !context.outbox.is_queued(ITEM_ID)
     }

@@ -7,7 +7,7 @@ use firemesh_replica::item::ItemId;
 use firemesh_types::{FrameType, UnitId, mix_pair};
 use smallvec::SmallVec;
 
-use crate::context::Context;
+use crate::define_context;
 use crate::parameters::*;
 use crate::state::peers::Peer;
 use crate::tasks::decoder::Decoder;
@@ -15,6 +15,11 @@ use crate::wire::broadcast::{Digest, MAX_DIGEST_ITEM_COUNT};
 use crate::wire::item::is_notice_id;
 use crate::wire::parity::Parity;
 use crate::wire::request::Request;
+
+define_context! {
+    read: [Activity, Convergence, Load, RepairClock, Replica, Selector, Store],
+    write: [Link, Peers, Random, Timer],
+}
 
 const MAX_MISSING_COUNT: usize = 512;
 const OFFER_LIFETIME_MS: Ms = 1200;
@@ -420,7 +425,7 @@ impl Puller {
             }
             let request = Request {
                 is_repeated,
-                symbol_counts: decoder.count_symbols(context, holder, &items),
+                symbol_counts: decoder.count_symbols(&context.narrow(), holder, &items),
                 items,
                 ..Request::default()
             };
@@ -468,8 +473,8 @@ impl Puller {
         for missing in &self.missing {
             let is_doubtful = missing.is_doubtful(context);
             // A notice need not reach every node, but the reply to one must reach its author.
-            let is_optional =
-                is_notice_id(missing.id) && now_ms - context.published_ms > SEARCH_TIMEOUT_MS;
+            let is_optional = is_notice_id(missing.id)
+                && now_ms - context.activity.published_ms > SEARCH_TIMEOUT_MS;
             if !is_prober && (is_doubtful || is_optional)
                 || is_optional
                     && !context.is_forwarder()

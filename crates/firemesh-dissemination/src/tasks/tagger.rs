@@ -4,9 +4,14 @@ use firemesh_link::frame::Stamp;
 use firemesh_types::UnitId;
 use rand::Rng;
 
-use crate::context::Context;
+use crate::define_context;
 use crate::parameters::*;
 use crate::wire::broadcast::ReceiverTags;
+
+define_context! {
+    read: [Replica, Selector],
+    write: [Link, Random],
+}
 
 #[derive(Default)]
 pub struct Tagger {

@@ -13,7 +13,7 @@ use firemesh_replica::item::decode_report_item;
 use firemesh_types::{FeedEvent, FrameType};
 use rand::Rng;
 
-use crate::context::Context;
+use crate::define_context;
 use crate::parameters::*;
 use crate::state::outbox::Outgoing;
 use crate::tasks::acknowledger::choose_acknowledgers;
@@ -28,6 +28,11 @@ use crate::wire::broadcast::{
 use crate::wire::item::Item;
 use crate::wire::parity::{Parity, SYMBOL_BYTES};
 use crate::wire::poll::Poll;
+
+define_context! {
+    read: [Convergence, Load, Peers, RepairClock, Replica, Selector, Store],
+    write: [Activity, Link, Outbox, Outputs, Random, Timer],
+}
 
 /// The budgets hold this long at their rates.
 const PUSH_BURST_S: f64 = 0.6;
@@ -148,7 +153,7 @@ impl Transmitter {
             );
         }
         // The radio's report of a departure wakes the node.
-        if !context.link.may_send_positions(&context.replica)
+        if !context.link.may_send_positions(context.replica)
             || context.link.radio.get_queue_length() > 0
         {
             return;
@@ -169,7 +174,7 @@ impl Transmitter {
         if !(is_radio_free || is_poll_due && is_poll_urgent) {
             return;
         }
-        self.early_copies.queue_copies(context);
+        self.early_copies.queue_copies(&mut context.narrow());
         let max_symbol_count = context.load.get_coded_payload() / SYMBOL_BYTES;
         context
             .outbox
@@ -195,7 +200,8 @@ impl Transmitter {
         let payload = may_send_data
             .then(|| self.choose_payload(context, room))
             .flatten();
-        let is_frame_due = payload.is_some() || !polls.is_empty() || self.feedback.is_due(context);
+        let is_frame_due =
+            payload.is_some() || !polls.is_empty() || self.feedback.is_due(&mut context.narrow());
         // A digest that is nearly due saves a frame by joining another.
         let early_ms = if is_frame_due {
             get_digest_interval_ms(context) / 3
@@ -253,7 +259,7 @@ impl Transmitter {
 
     fn choose_payload(&mut self, context: &mut Context, room: usize) -> Option<Payload> {
         let has_push_balance = self.push_budget.has_balance(context.time.now);
-        context.push_fill_fraction = self.push_budget.get_fill_fraction();
+        context.activity.push_fill_fraction = self.push_budget.get_fill_fraction();
         // No other node can send this node's own bundles.
         let has_own_item = context.outbox.queue.first().is_some_and(|item| {
             item.rank == 0 && item.generation.is_live && item.sends.repeat_count < 3
@@ -455,7 +461,7 @@ impl Transmitter {
             polls = collector.take_polls(context, room);
             room -= polls.iter().map(Poll::measure_length).sum::<usize>();
         }
-        let receipts = take_receipts(context, room / RECEIPT_BYTES);
+        let receipts = take_receipts(&mut context.narrow(), room / RECEIPT_BYTES);
         room -= receipts.len() * RECEIPT_BYTES;
         let digest = is_digest_due
             .then(|| make_digest(context, room))
@@ -475,7 +481,9 @@ impl Transmitter {
         let is_feedback_only = is_live.is_none() && digest.is_none();
         let tags = match is_feedback_only && now_ms - self.resumed_ms >= ANCHOR_MS {
             true => ReceiverTags::EMPTY.to_vec(),
-            false => self.tagger.make_tags(context, stamp, room, self.resumed_ms),
+            false => self
+                .tagger
+                .make_tags(&mut context.narrow(), stamp, room, self.resumed_ms),
         };
         let next_round = context.get_round() + 1;
         let is_forwarder = |age: &u8| {
@@ -499,9 +507,10 @@ impl Transmitter {
                 context.load.get_coded_payload() / SYMBOL_BYTES,
             ),
             receipts,
-            is_probe: needs_probes(context),
+            is_probe: needs_probes(&context.narrow()),
             polls,
-            acknowledgers: is_live.and_then(|_| choose_acknowledgers(context, link_reporter)),
+            acknowledgers: is_live
+                .and_then(|_| choose_acknowledgers(&context.narrow(), link_reporter)),
             is_flooded: context.link.radio.is_flooded(now_ms),
             sensor_reports,
             digest,
@@ -534,7 +543,7 @@ impl Transmitter {
             self.signed_ms = now_ms;
         }
         if is_live.is_some() || broadcast.digest.is_some() {
-            context.advertised_ms = now_ms;
+            context.activity.advertised_ms = now_ms;
         }
         self.feedback.count_frame(is_live.is_some());
         if broadcast.acknowledgers.is_some() {
@@ -690,6 +699,8 @@ fn report_old_bundle(context: &mut Context, item: &[u8]) {
 
 #[cfg(test)]
 mod tests {
+    use crate::view::NodeState;
+
     use std::sync::Arc;
 
     use firemesh_log::Authority;
@@ -703,7 +714,7 @@ mod tests {
 
     /// A forwarder that has sent one bundle at the start of `SLOT`, and has queued another 300 ms later.
     struct Member {
-        context: Context,
+        context: NodeState,
         transmitter: Transmitter,
     }
 
@@ -743,11 +754,11 @@ mod tests {
         fn send_frame(&mut self) -> bool {
             let context = &mut self.context;
             let room = context.load.get_max_payload();
-            self.transmitter.set_rates(context);
-            let payload = self.transmitter.choose_payload(context, room);
+            self.transmitter.set_rates(&context.narrow());
+            let payload = self.transmitter.choose_payload(&mut context.narrow(), room);
             assert!(payload.is_some());
             (self.transmitter).send_broadcast(
-                context,
+                &mut context.narrow(),
                 &LinkReporter::default(),
                 &mut Collector::new(Arc::new(Authority::new(&[1; 32], 500).build_roster())),
                 Frame {

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use firemesh_dissemination::context::Context;
 use firemesh_log::{Certificate, Record};
 use firemesh_types::{CloseReason, Trust};
 
+use super::Context;
 use super::wire::BackhaulMessage;
 use crate::composition::add_record;
 

@@ -2,13 +2,14 @@
 
 use std::cmp::Reverse;
 
-use firemesh_dissemination::context::{Context, Received, to_own_item};
+use firemesh_dissemination::context::{Received, to_own_item};
 use firemesh_log::{Bundle, CodecError, Run, Verdict, VerifyJob};
 use firemesh_replica::item::{BUNDLE, decode_report_item, split_bundle_item};
 use firemesh_replica::ledger::Comparison;
 use firemesh_types::{ConnectionId, UnitId};
 use rand::Rng;
 
+use super::Context;
 use crate::parameters::SILENCE_MS;
 use crate::tasks::acceptance::{Acceptance, Source, add_reports, is_useful_report};
 use crate::tasks::offset_heads::{accept_offset_bundle, is_useful_offset_run};
@@ -115,11 +116,16 @@ impl Importer {
                 continue;
             };
             if split_bundle_item(&item.bytes).0 > 0 {
-                accept_offset_bundle(context, &mut acceptance.catch_up, &bundle, &item);
+                accept_offset_bundle(
+                    &mut context.narrow(),
+                    &mut acceptance.catch_up,
+                    &bundle,
+                    &item,
+                );
             } else if let Some(encoded) = decode_report_item(&item.bytes) {
-                add_reports(context, &bundle, encoded);
+                add_reports(&mut context.narrow(), &bundle, encoded);
             } else {
-                acceptance.accept_bundle(context, &bundle, &item, Source::Backhaul);
+                acceptance.accept_bundle(&mut context.narrow(), &bundle, &item, Source::Backhaul);
                 handle_accepted(context, acceptance, arrival.connection);
             }
             self.outcomes.push((arrival, Outcome::Done));

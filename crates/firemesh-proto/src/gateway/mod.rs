@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use firemesh_clock::TimeAnswer;
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
 use firemesh_log::{Proof, Verdict, VerifiedBundle, encode_bundle};
 use firemesh_replica::RecordError;
 use firemesh_replica::item::{ItemId, decode_report_item, encode_bundle_item, split_bundle_item};
@@ -36,6 +36,11 @@ use crate::Output;
 use crate::composition::{add_record, update_time};
 use crate::parameters::FRAME_AGE_MS;
 use crate::tasks::acceptance::{Acceptance, Source};
+
+define_context! {
+    read: [Activity, Peers, RepairClock],
+    write: [Convergence, Link, Load, Outbox, Outputs, Random, Replica, Selector, Store, Timer],
+}
 
 /// Differs from the ids of the live path's jobs.
 pub const GATEWAY_JOB_ID: u64 = 0x100;

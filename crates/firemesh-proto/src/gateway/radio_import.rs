@@ -3,12 +3,13 @@
 //! A bundle cannot be split, and its members change with each signature. When not all fit, those go that
 //! refresh the stalest units per byte. journal/imports.md compares the rules.
 
-use firemesh_dissemination::context::{Context, Received};
+use firemesh_dissemination::context::Received;
 use firemesh_dissemination::state::load::{IMPORT_REDUNDANCY, IMPORT_SHARE, IMPORTED_RUN_BYTES};
 use firemesh_link::budget::Budget;
 use firemesh_log::VerifiedBundle;
 use firemesh_types::{Ms, NEVER, Slot, UnitId};
 
+use super::Context;
 use crate::parameters::{LIVE_MS, SILENCE_MS};
 use crate::tasks::acceptance::publish_bundle;
 use crate::tasks::imports::{get_import_lifetime_ms, is_imported_bundle};
@@ -139,7 +140,7 @@ impl RadioImport {
         if (context.store.get(item.id))
             .is_none_or(|held| held.bytes == item.bytes && held.live.is_none())
         {
-            publish_bundle(context, &item, slot, units, is_own);
+            publish_bundle(&mut context.narrow(), &item, slot, units, is_own);
         }
     }
 

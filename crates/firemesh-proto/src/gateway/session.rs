@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use firemesh_dissemination::context::Context;
 use firemesh_link::budget::Budget;
 use firemesh_log::{Certificate, Record};
 use firemesh_sync::Collection;
@@ -14,6 +13,7 @@ use firemesh_types::{
     UnitId,
 };
 
+use super::Context;
 use super::time_filter::TimeFilter;
 use super::window::SendWindow;
 use super::wire::{BackhaulMessage, PeerStatus};

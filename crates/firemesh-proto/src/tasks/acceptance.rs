@@ -3,10 +3,13 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use firemesh_dissemination::context::{Context, Received};
+use firemesh_dissemination::context::Received;
+use firemesh_dissemination::define_context;
 use firemesh_dissemination::state::store::LiveItem;
 use firemesh_dissemination::tasks::local_scope::limit_scope;
 use firemesh_dissemination::tasks::pruner::prune_item;
+use firemesh_dissemination::view::parts::Replica;
+use firemesh_dissemination::view::{Reads, View};
 use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_log::{Bundle, Run, VerifiedBundle};
 use firemesh_replica::item::encode_report_item;
@@ -19,6 +22,11 @@ use crate::tasks::catch_up::CatchUp;
 use crate::tasks::forks::compare_with_history;
 use crate::tasks::imports::{get_import_lifetime_ms, is_imported_bundle, schedule_import};
 use crate::tasks::stored_spans::StoredSpans;
+
+define_context! {
+    read: [Activity, Link, Peers, RepairClock],
+    write: [Convergence, Load, Outbox, Outputs, Random, Replica, Selector, Store],
+}
 
 /// How a verified bundle came to this node.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -132,10 +140,10 @@ impl Acceptance {
                 context.time.slot,
                 slot,
                 &item.bytes,
-                &mut context.outputs,
+                context.outputs,
             );
         }
-        forks.extend(self.stored_spans.find_forks(context, bundle));
+        forks.extend(self.stored_spans.find_forks(&context.narrow(), bundle));
         for (key, runs) in forks {
             prove_fork(context, key, &runs);
         }
@@ -202,20 +210,20 @@ pub fn add_reports(
                     bytes: bytes.into(),
                 })
             });
-            (context.replica).add_report(run, item.clone(), &mut context.outputs);
+            (context.replica).add_report(run, item.clone(), context.outputs);
             report_unit = Some(run.certificate.key.unit);
         }
     }
     report_unit
 }
 
-pub fn is_useful_report(context: &Context, run: &Run) -> bool {
+pub fn is_useful_report(context: &View<impl Reads<Replica>>, run: &Run) -> bool {
     context.replica.is_later_report(run) && run.head().slot() <= context.time.slot + 1
 }
 
 /// The ledger reaches back neither far nor past the boot. The history does, but a search of it decodes
 /// dozens of bundles, which would keep a node late whose processor has made it late.
-pub fn is_beyond_ledger(context: &Context, bundle: &Bundle) -> bool {
+pub fn is_beyond_ledger(context: &View<impl Reads<Replica>>, bundle: &Bundle) -> bool {
     let age_ms = context.get_slot_age_ms(bundle.slot());
     age_ms > 2 * SILENCE_MS
         || context.get_uptime_ms() < age_ms + LIVE_MS
@@ -274,9 +282,11 @@ pub fn publish_bundle(
     } else {
         context.time.slot
     };
-    if is_own || limit_scope(context, item.id) && context.selector.is_on_duty(duty_slot) {
+    if is_own
+        || limit_scope(&mut context.narrow(), item.id) && context.selector.is_on_duty(duty_slot)
+    {
         context.push_item(item.id, is_own);
-        prune_item(context, item.id);
+        prune_item(&mut context.narrow(), item.id);
     }
 }
 
@@ -312,6 +322,7 @@ fn prove_fork(context: &mut Context, key: KeyId, runs: &[(Slot, UpdateHash)]) {
 #[cfg(test)]
 mod tests {
     use firemesh_dissemination::testing::{SLOT, set_slot_age};
+    use firemesh_dissemination::view::NodeState;
     use firemesh_dissemination::wire::item::compute_item_id;
     use firemesh_log::{
         Authority, Bundle, HashedUpdate, Identity, Scheme, VerifyJob, encode_bundle,
@@ -327,7 +338,7 @@ mod tests {
     /// A node, and a unit whose key is revoked after its last update.
     struct Observer {
         authority: Authority,
-        context: Context,
+        context: NodeState,
         acceptance: Acceptance,
         lost_identity: Identity,
     }
@@ -389,7 +400,7 @@ mod tests {
             };
             let source = sender.map_or(Source::Disk, |_| Source::Neighbour);
             let context = &mut self.context;
-            (self.acceptance).accept_bundle(context, &bundle, &item, source);
+            (self.acceptance).accept_bundle(&mut context.narrow(), &bundle, &item, source);
             if context.replica.ledger.get_head(UnitId(1)).unwrap().slot == slot {
                 (context.replica).release_run(context.time, &bundle, 0, &mut context.outputs);
             }

@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 
 use firemesh_clock::TimeSource;
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
+use firemesh_dissemination::view::parts::{Link, Replica};
+use firemesh_dissemination::view::{View, Writes};
 use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags};
 use firemesh_link::budget::Budget;
 use firemesh_link::drops::DropReason;
@@ -18,6 +20,11 @@ use firemesh_types::{UnitId, UnixMs};
 use crate::composition::observe_peer_time;
 use crate::parameters::*;
 use crate::tasks::time_evidence::{TimeEvidence, verify_with_earlier_key};
+
+define_context! {
+    read: [Peers, Selector],
+    write: [Link, Outputs, Replica],
+}
 
 const MAX_TAGGED_TOKEN_COUNT: usize = 128;
 /// A radio's latency can make a frame arrive this long after a later one.
@@ -81,8 +88,12 @@ impl Admission {
             (message.get(HEADER_BYTES..).and_then(Stamp::decode)).ok_or(DropReason::Malformed)?;
         // A node without GNSS time takes its time from these frames.
         if context.replica.clock.has_gnss_time() {
-            check_time(context, unit, expand_time(stamp.time, context.time.unix_ms))
-                .inspect_err(|_| self.time_evidence.observe_stale_frame(context, unit, frame))?;
+            check_time(context, unit, expand_time(stamp.time, context.time.unix_ms)).inspect_err(
+                |_| {
+                    self.time_evidence
+                        .observe_stale_frame(&mut context.narrow(), unit, frame)
+                },
+            )?;
         }
         let (tags, body) = ReceiverTags::decode(body).ok_or(DropReason::Malformed)?;
         let credential = self.check_credential(context, unit, stamp, tags)?;
@@ -281,7 +292,11 @@ impl Sender {
     }
 }
 
-pub fn check_time(context: &mut Context, unit: UnitId, time_ms: UnixMs) -> Result<(), DropReason> {
+pub fn check_time(
+    context: &mut View<impl Writes<Link> + Writes<Replica>>,
+    unit: UnitId,
+    time_ms: UnixMs,
+) -> Result<(), DropReason> {
     if time_ms.abs_diff(context.time.unix_ms) > FRAME_AGE_MS as u64 {
         context.replica.clock.observe_stale_frame(context.time.now);
         // A sender with another time says nothing of the radio's queue.
@@ -305,6 +320,7 @@ fn create_check_budget() -> Budget {
 mod tests {
     use std::sync::Arc;
 
+    use firemesh_dissemination::view::NodeState;
     use firemesh_link::token_chain::TokenChain;
     use firemesh_log::{Authority, Identity};
     use firemesh_types::UnitKind;
@@ -318,7 +334,7 @@ mod tests {
     /// A listener whose clock stands still, so that no budget refills, and one honest sender.
     struct Link {
         admission: Admission,
-        context: Context,
+        context: NodeState,
         sender: Identity,
         tokens: TokenChain,
     }
@@ -373,7 +389,7 @@ mod tests {
             let unit = self.sender.certificate.key.unit;
             (self
                 .admission
-                .admit_broadcast(&mut self.context, unit, frame))
+                .admit_broadcast(&mut self.context.narrow(), unit, frame))
             .map(drop)
         }
     }
@@ -406,9 +422,11 @@ mod tests {
             broadcast.encode_unsigned(unit, stamp)
         };
         let admit_unsigned = |link: &mut Link, frame: &[u8]| {
-            (link
-                .admission
-                .admit_unsigned(&mut link.context, unit, &frame[HEADER_BYTES..]))
+            (link.admission.admit_unsigned(
+                &mut link.context.narrow(),
+                unit,
+                &frame[HEADER_BYTES..],
+            ))
             .map(drop)
         };
         let frame = encode_unsigned(&mut link);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
 use firemesh_dissemination::tasks::allowances::Allowances;
 use firemesh_dissemination::tasks::link_reporter::may_use_spare_airtime;
 use firemesh_dissemination::tasks::puller::Puller;
@@ -16,6 +16,11 @@ use firemesh_types::{UnitId, UnixMs};
 use crate::parameters::*;
 use crate::tasks::admission::check_time;
 use crate::tasks::live_volunteer::LiveVolunteer;
+
+define_context! {
+    read: [Convergence, Load, RepairClock],
+    write: [Activity, Link, Outbox, Peers, Random, Replica, Selector, Store, Timer],
+}
 
 /// An honest node asks one holder no more often.
 const MIN_REQUEST_INTERVAL_MS: Ms = 20;
@@ -68,10 +73,10 @@ impl Answers {
                 .flatten();
             if self
                 .allowances
-                .count_request(context, unit, &envelope, request.as_ref())
+                .count_request(&context.narrow(), unit, &envelope, request.as_ref())
                 && let Some(request) = request
             {
-                puller.observe_request(context, &request.items);
+                puller.observe_request(&context.narrow(), &request.items);
                 // The target may be a censor. Nothing authenticates the request here, so it only leads to an offer.
                 if request.is_repeated
                     && request.items.iter().any(|id| {
@@ -81,7 +86,7 @@ impl Answers {
                             .is_some_and(|item| item.live.is_some())
                     })
                 {
-                    live_volunteer.offer_items(context);
+                    live_volunteer.offer_items(&mut context.narrow());
                 }
             }
             return Err(DropReason::NotAddressed);
@@ -97,10 +102,10 @@ impl Answers {
         let request = envelope
             .read_request(context.time.slot)
             .ok_or(DropReason::Malformed)?;
-        let is_occasional = self
-            .allowances
-            .count_request(context, unit, &envelope, Some(&request))
-            && !is_liar;
+        let is_occasional =
+            self.allowances
+                .count_request(&context.narrow(), unit, &envelope, Some(&request))
+                && !is_liar;
         let requester = self.requesters.entry(unit).or_insert_with(|| Requester {
             time_ms: 0,
             ration_budget: Budget::new(RATIONED_ANSWER_RATE_HZ, f64::EPSILON),
@@ -120,7 +125,7 @@ impl Answers {
                 .insert(unit, context.now_ms);
         }
         // A node that has listed nothing lately was asked by a rogue.
-        if context.now_ms - context.advertised_ms > LIVE_MS / 2 {
+        if context.now_ms - context.activity.advertised_ms > LIVE_MS / 2 {
             return Err(DropReason::OverBudget);
         }
         let ranking = rank_holder(context, unit, is_occasional);
@@ -162,7 +167,7 @@ impl Requester {
         if !self.item_budget.has_balance(context.time.now)
             || ranking.is_marked
             || cost >= MAX_ANSWER_COST
-            || context.push_fill_fraction <= ANSWER_RESERVE
+            || context.activity.push_fill_fraction <= ANSWER_RESERVE
         {
             return 0;
         }
@@ -403,7 +408,7 @@ mod tests {
         assert!(selector.is_forwarder(forwarder, round));
         let mut compute_rate = |idle_share| {
             context.load.idle_share = idle_share;
-            context.load.get_answer_rate() / rank_holder(&context, forwarder, true).cost
+            context.load.get_answer_rate() / rank_holder(&context.narrow(), forwarder, true).cost
         };
         assert!(compute_rate(0.3) >= 1.0, "{}", compute_rate(0.3));
         assert!(compute_rate(0.0) < 0.5);

@@ -4,12 +4,19 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
 use firemesh_dissemination::tasks::link_reporter::LinkReporter;
+use firemesh_dissemination::view::parts::Replica;
+use firemesh_dissemination::view::{Reads, View};
 use firemesh_log::VerifiedBundle;
 use firemesh_types::{Slot, UnitId};
 
 use crate::parameters::*;
+
+define_context! {
+    read: [Link, Load, Selector],
+    write: [Outputs, Replica],
+}
 
 /// Fewer silent units than this have more likely been switched off.
 const MIN_CUT_OFF_COUNT: usize = 5;
@@ -73,7 +80,12 @@ impl CatchUp {
         self.held_back.remove(&unit);
     }
 
-    pub fn observe_head(&mut self, context: &Context, bundle: &VerifiedBundle, run_index: usize) {
+    pub fn observe_head(
+        &mut self,
+        context: &View<impl Reads<Replica>>,
+        bundle: &VerifiedBundle,
+        run_index: usize,
+    ) {
         let unit = bundle.runs()[run_index].certificate.key.unit;
         // One late head shows that others may follow.
         if context.get_slot_age_ms(bundle.slot()) > LIVE_MS {
@@ -116,11 +128,11 @@ impl CatchUp {
         if is_periodic {
             self.stored_ms = now_ms;
         }
-        (context.replica).store_heads(context.time, is_periodic, &mut context.outputs);
+        (context.replica).store_heads(context.time, is_periodic, context.outputs);
     }
 
     /// Returns whether a head from before the boot is shown neither confirmed nor flagged.
-    pub fn has_withheld_head(&self, context: &Context) -> bool {
+    pub fn has_withheld_head(&self, context: &View<impl Reads<Replica>>) -> bool {
         self.held_back.values().any(|(bundle, _, arrival_ms)| {
             *arrival_ms > self.flagged_ms
                 && context.get_slot_age_ms(bundle.slot()) + FRAME_AGE_MS >= context.get_uptime_ms()
@@ -177,12 +189,7 @@ impl CatchUp {
                 uptime_ms >= MAX_CATCH_UP_MS && now_ms - arrival_ms >= MAX_HEAD_CLAIM_MS;
             if is_overdue || !has_contact && is_confirmed(*arrival_ms) {
                 self.flagged_ms = self.flagged_ms.max(*arrival_ms);
-                (context.replica).restore_run(
-                    context.time,
-                    bundle,
-                    *run_index,
-                    &mut context.outputs,
-                );
+                (context.replica).restore_run(context.time, bundle, *run_index, context.outputs);
             }
         }
         let quiet_ms =
@@ -198,7 +205,7 @@ impl CatchUp {
             self.contact_ms - self.contact_start_ms >= HEAD_CLAIM_MS && is_confirmed(start_ms)
         });
         for (_, (bundle, run_index, _)) in confirmed {
-            (context.replica).release_run(context.time, &bundle, run_index, &mut context.outputs);
+            (context.replica).release_run(context.time, &bundle, run_index, context.outputs);
         }
     }
 

@@ -3,12 +3,19 @@
 //! They share no channel with the node, so they count neither as load nor as late. If they are too many
 //! for `IMPORT_SHARE`, gateways skip runs, and their heads are silent only after a longer time.
 
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
 use firemesh_dissemination::state::load::{IMPORT_SHARE, estimate_forwarder_set_size};
+use firemesh_dissemination::view::parts::Replica;
+use firemesh_dissemination::view::{Reads, View};
 use firemesh_log::Bundle;
 use firemesh_types::Slot;
 
 use crate::parameters::*;
+
+define_context! {
+    read: [],
+    write: [Load, Replica],
+}
 
 /// Bounds how long a node waits for the last run of a silent unit, if it has missed the gateway's push.
 const MAX_IMPORT_DELAY_S: f64 = 10.0;
@@ -41,7 +48,7 @@ pub fn update_import_load(context: &mut Context) -> usize {
     local_count
 }
 
-pub fn is_imported_bundle(context: &Context, bundle: &Bundle) -> bool {
+pub fn is_imported_bundle(context: &View<impl Reads<Replica>>, bundle: &Bundle) -> bool {
     (bundle.runs().iter()).all(|run| {
         context
             .replica
@@ -51,12 +58,12 @@ pub fn is_imported_bundle(context: &Context, bundle: &Bundle) -> bool {
 }
 
 /// Returns the age up to which an imported bundle is forwarded. An older one is reconciled.
-pub fn get_import_lifetime_ms(context: &Context) -> Ms {
+pub fn get_import_lifetime_ms(context: &View<impl Reads<Replica>>) -> Ms {
     SILENCE_MS + context.replica.directory.import_delay_slot_count as Ms * context.timing.slot_ms
 }
 
 /// Returns the slot whose forwarders forward an imported bundle of `slot`, and its expiry.
-pub fn schedule_import(context: &Context, slot: Slot) -> (Slot, Ms) {
+pub fn schedule_import(context: &View<impl Reads<Replica>>, slot: Slot) -> (Slot, Ms) {
     match LIVE_MS - context.get_slot_age_ms(slot) {
         remaining_ms @ 1.. => (slot, context.now_ms + remaining_ms + EXTRA_LIFETIME_MS),
         // The forwarder set of its own slot is gone.

@@ -1,8 +1,10 @@
 //! Decodes received bundles, and has them verified in batches.
 
-use firemesh_dissemination::context::{Context, Received, Verifier};
+use firemesh_dissemination::context::Received;
+use firemesh_dissemination::define_context;
 use firemesh_dissemination::rounds::RoundTiming;
 use firemesh_dissemination::state::verification_pacer::VerificationPacer;
+use firemesh_dissemination::state::verifications::Verifier;
 use firemesh_dissemination::wire::item::NOTICE_OVERHEAD_BYTES;
 use firemesh_log::{Bundle, CodecError, Run, Verdict};
 use firemesh_replica::item::{decode_report_item, split_bundle_item};
@@ -14,6 +16,11 @@ use crate::tasks::acceptance::{Acceptance, Source, add_reports, is_useful_report
 use crate::tasks::forks::compare_with_history;
 use crate::tasks::offset_heads::{accept_offset_bundle, is_useful_offset_run};
 use crate::tasks::sync::queue_head;
+
+define_context! {
+    read: [Activity, RepairClock],
+    write: [Convergence, Link, Load, Outbox, Outputs, Peers, Random, Replica, Selector, Store, Timer, Verifications],
+}
 
 /// A bundle with fewer members is charged to its sender.
 const SMALL_MEMBER_COUNT: usize = 4;
@@ -273,19 +280,26 @@ impl Intake {
                     if !context.has_refused_certificate(&bundle)
                         && self.try_queue_with_refused_certificates(context, &item) => {}
                 (Ok(bundle), sender) if split_bundle_item(&item.bytes).0 > 0 => {
-                    let unit =
-                        accept_offset_bundle(context, &mut acceptance.catch_up, &bundle, &item);
+                    let unit = accept_offset_bundle(
+                        &mut context.narrow(),
+                        &mut acceptance.catch_up,
+                        &bundle,
+                        &item,
+                    );
                     acceptance.new_silent_heads.extend(sender.zip(unit));
                 }
                 (Ok(bundle), sender) if let Some(encoded) = decode_report_item(&item.bytes) => {
-                    let unit = add_reports(context, &bundle, encoded);
+                    let unit = add_reports(&mut context.narrow(), &bundle, encoded);
                     acceptance.new_silent_heads.extend(sender.zip(unit));
                 }
-                (Ok(bundle), Some(_)) => {
-                    acceptance.accept_bundle(context, &bundle, &item, Source::Neighbour)
-                }
+                (Ok(bundle), Some(_)) => acceptance.accept_bundle(
+                    &mut context.narrow(),
+                    &bundle,
+                    &item,
+                    Source::Neighbour,
+                ),
                 (Ok(bundle), None) => {
-                    acceptance.accept_bundle(context, &bundle, &item, Source::Disk)
+                    acceptance.accept_bundle(&mut context.narrow(), &bundle, &item, Source::Disk)
                 }
                 (Err(_), sender) => {
                     context.store.remove(item.id);

@@ -1,14 +1,21 @@
 //! Volunteers digests when a neighbour lacks live items, or has no path to this node's part of the mesh.
 
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
 use firemesh_dissemination::rounds::RoundTiming;
 use firemesh_dissemination::tasks::link_reporter::LinkReporter;
+use firemesh_dissemination::view::parts::{Load, Replica};
+use firemesh_dissemination::view::{Reads, View};
 use firemesh_dissemination::wire::broadcast::{Digest, MAX_DIGEST_ITEM_COUNT};
 use firemesh_link::budget::Budget;
 use firemesh_types::UnitId;
 use rand::Rng;
 
 use crate::parameters::*;
+
+define_context! {
+    read: [Link, Load, Peers, Replica, Selector, Store],
+    write: [Activity, Random],
+}
 
 /// An attempt that makes every node act.
 pub const CERTAIN_ATTEMPT: u32 = 16;
@@ -131,7 +138,7 @@ impl LiveVolunteer {
 
 /// Returns whether the predicted load is low, and the live units are not known to be late. What
 /// counts as congestion is then the latency of the radio or of the host.
-pub fn is_channel_idle(context: &Context) -> bool {
+pub fn is_channel_idle(context: &View<impl Reads<Load> + Reads<Replica>>) -> bool {
     context.load.idle_share > 0.0
         && (context.now_ms - context.joined_ms < JOIN_MS || context.is_picture_fresh())
 }

@@ -3,8 +3,10 @@
 //! A check of one run costs as much as one of a whole bundle. So only drones, which can collide,
 //! check each other's at once. Any other run waits for its bundle until its deadline is near.
 
-use firemesh_dissemination::context::{Context, Received, Verifier};
+use firemesh_dissemination::context::Received;
+use firemesh_dissemination::define_context;
 use firemesh_dissemination::state::verification_pacer::VerificationPacer;
+use firemesh_dissemination::state::verifications::Verifier;
 use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::budget::Budget;
@@ -16,6 +18,11 @@ use firemesh_types::UnitId;
 use crate::parameters::*;
 use crate::tasks::acceptance::{Acceptance, Source};
 use crate::tasks::forks::compare_with_history;
+
+define_context! {
+    read: [Activity, Link, Peers, RepairClock],
+    write: [Convergence, Load, Outbox, Outputs, Random, Replica, Selector, Store, Timer, Verifications],
+}
 
 const MAX_WAITING_COUNT: usize = 512;
 /// Forged uplinks in one name displace no other unit's.
@@ -111,7 +118,7 @@ impl NearUnits {
         for (bundle, item) in Vec::from_iter(expired) {
             if !is_known(context, &bundle) {
                 // The history has it already, like a bundle from disk.
-                acceptance.accept_bundle(context, &bundle, &item, Source::Disk);
+                acceptance.accept_bundle(&mut context.narrow(), &bundle, &item, Source::Disk);
             }
         }
         let mut bundles = Vec::new();
@@ -167,13 +174,13 @@ impl NearUnits {
                 context.time.slot,
                 bundle.slot(),
                 &item.bytes,
-                &mut context.outputs,
+                context.outputs,
             );
             let (replica, run) = (&mut context.replica, &bundle.runs()[0]);
             let is_outdated = replica.compare_with_head(context.time, run, true).is_lt();
-            replica.show_run(context.time, &bundle, 0, is_outdated, &mut context.outputs);
+            replica.show_run(context.time, &bundle, 0, is_outdated, context.outputs);
             if !is_outdated {
-                replica.observe_live_run(context.time.now, run, &mut context.outputs);
+                replica.observe_live_run(context.time.now, run, context.outputs);
             }
             tracing::trace!(origin = %bundle.runs()[0].certificate.key.unit, age_ms = context.get_slot_age_ms(bundle.slot()), "uplink shown");
             self.shown.push((bundle, item));

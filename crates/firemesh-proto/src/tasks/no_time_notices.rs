@@ -4,10 +4,17 @@
 use std::collections::BTreeMap;
 
 use firemesh_clock::TimeSource;
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
+use firemesh_dissemination::view::parts::Replica;
+use firemesh_dissemination::view::{Reads, View};
 use firemesh_dissemination::wire::item::Notice;
 use firemesh_types::{Ms, UnitId};
 use rand::Rng;
+
+define_context! {
+    read: [Replica],
+    write: [Random],
+}
 
 /// The uptime at the first notice, and the interval after it, which doubles up to the second value.
 const MIN_INTERVAL_MS: Ms = 5000;
@@ -37,7 +44,7 @@ impl NoTimeNotices {
     }
 
     /// Returns for how long each author has had no position, unless an update of it is held.
-    pub fn list_ages_ms(&self, context: &Context) -> BTreeMap<UnitId, u64> {
+    pub fn list_ages_ms(&self, context: &View<impl Reads<Replica>>) -> BTreeMap<UnitId, u64> {
         (self.starts_ms.iter())
             .filter(|(unit, _)| context.replica.ledger.get_head(**unit).is_none())
             .map(|(unit, start_ms)| (*unit, (context.now_ms - start_ms) as u64))

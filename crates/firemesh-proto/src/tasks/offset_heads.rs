@@ -6,7 +6,10 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use firemesh_dissemination::context::{Context, Received};
+use firemesh_dissemination::context::Received;
+use firemesh_dissemination::define_context;
+use firemesh_dissemination::view::parts::Replica;
+use firemesh_dissemination::view::{Reads, View, Writes};
 use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_log::{Run, VerifiedBundle};
 use firemesh_replica::item::{encode_offset_item, split_bundle_item};
@@ -16,8 +19,17 @@ use firemesh_types::{Slot, UnitId};
 use crate::tasks::catch_up::CatchUp;
 use crate::tasks::forks::compare_with_history;
 
+define_context! {
+    read: [],
+    write: [Outputs, Random, Replica],
+}
+
 /// Returns whether `run` is newer than its unit's head, or is that head with a lower offset.
-pub fn is_useful_offset_run(context: &Context, run: &Run, slot_count: Slot) -> bool {
+pub fn is_useful_offset_run(
+    context: &View<impl Reads<Replica>>,
+    run: &Run,
+    slot_count: Slot,
+) -> bool {
     let (replica, slot) = (
         &context.replica,
         run.head().slot().saturating_sub(slot_count),
@@ -69,7 +81,7 @@ pub fn accept_offset_bundle(
 }
 
 /// Call it after a jump of the time, before any head is passed on.
-pub fn update_head_offsets(context: &mut Context) {
+pub fn update_head_offsets(context: &mut View<impl Writes<Replica>>) {
     let (replica, mut items) = (&mut context.replica, BTreeMap::new());
     for mut head in Vec::from_iter(replica.ledger.iter_heads().cloned()) {
         let slot_count = replica.count_offset_slots(head.key.unit, head.signed_slot);

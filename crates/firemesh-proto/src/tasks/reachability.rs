@@ -5,13 +5,19 @@
 
 use std::collections::VecDeque;
 
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
+use firemesh_dissemination::view::{Access, View};
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_replica::item::ItemId;
 use firemesh_replica::ledger::Head;
 use firemesh_types::{SigningState, Slot, UnitId};
 
 use crate::parameters::Ms;
+
+define_context! {
+    read: [Replica],
+    write: [Link],
+}
 
 /// Twice the deadline. The status, the alerts and the autopilot's text follow within 4 s more.
 const TIMEOUT_MS: Ms = 6000;
@@ -30,7 +36,7 @@ pub struct Reachability {
 }
 
 impl Reachability {
-    pub fn is_unheard(&self, context: &Context) -> bool {
+    pub fn is_unheard(&self, context: &View<impl Access>) -> bool {
         (self.confirmed_ms)
             .is_some_and(|time_ms| context.now_ms - time_ms > get_timeout_ms(context))
     }
@@ -94,10 +100,10 @@ impl Reachability {
     }
 }
 
-fn get_own_head(context: &Context) -> Option<&Head> {
+fn get_own_head<'a>(context: &'a Context) -> Option<&'a Head> {
     context.replica.ledger.get_head(context.get_own_unit())
 }
 
-fn get_timeout_ms(context: &Context) -> Ms {
+fn get_timeout_ms(context: &View<impl Access>) -> Ms {
     TIMEOUT_MS.max(TIMEOUT_SLOT_COUNT * context.timing.slot_ms)
 }

@@ -1,11 +1,16 @@
 //! Tests the checkpoints whose spans began before the boot, of which the ledger lacks the first runs.
 
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
 use firemesh_log::Bundle;
 use firemesh_replica::ledger::{Comparison, Ledger};
 use firemesh_types::{KeyId, Slot, UpdateHash};
 
 use crate::parameters::LIVE_MS;
+
+define_context! {
+    read: [Replica],
+    write: [],
+}
 
 /// More than a checkpoint's span and its run.
 const MAX_SPAN_SLOT_COUNT: Slot = 128 + firemesh_log::MAX_RUN_LENGTH as Slot;
@@ -129,7 +134,7 @@ mod tests {
                 is_signed: true,
                 sender: Some(signer.certificate.key.unit),
             };
-            acceptance.accept_bundle(&mut context, &bundle, &item, Source::Neighbour);
+            acceptance.accept_bundle(&mut context.narrow(), &bundle, &item, Source::Neighbour);
         }
         let directory = &context.replica.directory;
         directory.get_proof(signer.certificate.key).is_some()

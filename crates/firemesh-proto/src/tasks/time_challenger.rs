@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use firemesh_clock::{TimeAnswer, TimeSource};
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
 use firemesh_link::budget::Budget;
 use firemesh_link::drops::DropReason;
 use firemesh_link::radio::Ticket;
@@ -15,6 +15,11 @@ use rand::Rng;
 use crate::composition::update_time;
 use crate::parameters::{FRAME_AGE_MS, ROUND_MS};
 use crate::wire::time_challenge::{AnswerFrame, TimeChallenge};
+
+define_context! {
+    read: [Load, Selector],
+    write: [Activity, Link, Outputs, Random, Replica, Timer],
+}
 
 /// The interval between challenges doubles from the first of these to the second.
 const MIN_INTERVAL_MS: Ms = 300;
@@ -163,7 +168,7 @@ impl TimeChallenger {
         if clock.is_outvoted() {
             self.interval_ms = self.interval_ms.min(OUTVOTED_INTERVAL_MS);
             // Neighbours with the same time would otherwise never learn of each other.
-            if now_ms - context.advertised_ms >= 2 * ROUND_MS {
+            if now_ms - context.activity.advertised_ms >= 2 * ROUND_MS {
                 context.advertise_for(ROUND_MS / 4);
             }
         }

@@ -2,13 +2,20 @@
 //! time may be the wrong one.
 
 use firemesh_clock::TimeSource;
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
+use firemesh_dissemination::view::parts::Replica;
+use firemesh_dissemination::view::{Reads, View};
 use firemesh_dissemination::wire::broadcast::{Broadcast, ReceiverTags};
 use firemesh_link::budget::Budget;
 use firemesh_link::frame::{HEADER_BYTES, SIGNATURE_BYTES, Stamp};
 use firemesh_types::UnitId;
 
 use crate::composition::observe_peer_time;
+
+define_context! {
+    read: [],
+    write: [Link, Outputs, Replica],
+}
 
 const FRAME_CHECK_RATE_HZ: f64 = 20.0;
 
@@ -39,7 +46,7 @@ impl TimeEvidence {
 /// A node without GNSS time shows no update of a key whose rotation is scheduled, but takes its
 /// broadcasts like any forwarder's. It takes only times before that rotation, which a replay has too.
 pub fn verify_with_earlier_key(
-    context: &Context,
+    context: &View<impl Reads<Replica>>,
     unit: UnitId,
     broadcast: &Broadcast,
     message: &[u8],

@@ -3,11 +3,11 @@
 //! Time is divided into steps, in which a notice can cross the mesh. Each belongs to one forwarder.
 //! If none has published after two steps, the number of other nodes that do doubles with each step.
 
-use firemesh_dissemination::context::Context;
 use firemesh_dissemination::forwarder_set::compute_rendezvous_hash;
 use firemesh_types::Slot;
 use rand::Rng;
 
+use super::Context;
 use crate::parameters::*;
 
 /// The part of its step in which a forwarder publishes. It is longer than the interval between polls.

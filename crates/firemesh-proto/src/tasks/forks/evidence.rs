@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use firemesh_dissemination::context::{Context, Received};
+use firemesh_dissemination::context::Received;
 use firemesh_dissemination::rounds::RoundTiming;
 use firemesh_dissemination::wire::item::{Notice, NoticeKind};
 use firemesh_log::{decode_bundle_header, decode_bundle_slot};
@@ -10,6 +10,7 @@ use firemesh_replica::item::ItemId;
 use firemesh_types::{KeyId, UnitId};
 use rand::Rng;
 
+use super::Context;
 use super::history_search::is_audited;
 use super::notices::{Notices, compute_airtime_s, is_airtime_idle, is_paused};
 use super::request_log::{RequestLog, RunId};

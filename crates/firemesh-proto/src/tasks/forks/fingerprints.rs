@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use firemesh_dissemination::context::Context;
 use firemesh_dissemination::wire::item::{Notice, NoticeKind};
 use firemesh_types::KeyId;
 use rand::Rng;
 
+use super::Context;
 use super::evidence::EvidenceQueue;
 use super::history_search::{is_audited, visit_overlapping_runs};
 use super::notices::{Notices, get_max_content_length, is_airtime_idle};

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::view::parts::{Outputs, Random, Replica};
+use firemesh_dissemination::view::{Reads, View, Writes};
 use firemesh_log::{Bundle, MAX_RUN_LENGTH, Run, decode_bundle_header, is_conflict};
 use firemesh_types::{KeyId, Slot};
 
+use super::Context;
 use crate::composition::try_prove;
 use crate::wire::fingerprints::RunSpan;
 
@@ -65,7 +67,11 @@ pub fn visit_overlapping_runs<'a>(
 }
 
 /// Proves each conflict between `bundle`, which need not be verified, and the history.
-pub fn compare_with_history(context: &mut Context, bundle: &Bundle, encoded: &[u8]) {
+pub fn compare_with_history(
+    context: &mut View<impl Writes<Outputs> + Writes<Random> + Writes<Replica>>,
+    bundle: &Bundle,
+    encoded: &[u8],
+) {
     let first_updates = bundle.runs().iter().map(|run| run.updates[0].update());
     let first_slot = first_updates
         .map(|update| {
@@ -96,7 +102,7 @@ pub fn compare_with_history(context: &mut Context, bundle: &Bundle, encoded: &[u
 
 /// Returns the held bundles of `slots` that have an expected key.
 pub fn find_bundles(
-    context: &Context,
+    context: &View<impl Reads<Replica>>,
     slots: RangeInclusive<Slot>,
     is_expected: impl Fn(KeyId) -> bool,
 ) -> Vec<(&[u8], Bundle)> {

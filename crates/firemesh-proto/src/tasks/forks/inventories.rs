@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use firemesh_dissemination::context::Context;
 use firemesh_dissemination::rounds::RoundTiming;
 use firemesh_dissemination::wire::item::{Notice, NoticeKind};
 use firemesh_log::decode_bundle_header;
@@ -12,6 +11,7 @@ use firemesh_types::Slot;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use super::Context;
 use super::backoff::is_chosen_forwarder;
 use super::fingerprints::Request;
 use super::history_search::is_audited;

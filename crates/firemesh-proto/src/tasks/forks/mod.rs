@@ -19,7 +19,8 @@ mod request_log;
 #[cfg(test)]
 mod tests;
 
-use firemesh_dissemination::context::{Context, Received};
+use firemesh_dissemination::context::Received;
+use firemesh_dissemination::define_context;
 use firemesh_dissemination::wire::item::{Notice, NoticeKind};
 use firemesh_replica::item::ItemId;
 use firemesh_types::UnitId;
@@ -33,6 +34,11 @@ use crate::parameters::*;
 use crate::tasks::no_time_notices::NoTimeNotices;
 use crate::wire::fingerprints::Fingerprints;
 use crate::wire::inventory::Inventory;
+
+define_context! {
+    read: [Convergence, Link, Load, Peers, Selector],
+    write: [Activity, Outbox, Outputs, Random, Replica, Store, Timer],
+}
 
 const POLL_INTERVAL_MS: Ms = 25;
 
@@ -50,7 +56,7 @@ pub struct ForkAudit {
 
 impl ForkAudit {
     pub fn start_slot(&mut self, context: &mut Context) {
-        if let Some(content) = self.no_time_notices.take_due_content(context) {
+        if let Some(content) = self.no_time_notices.take_due_content(&mut context.narrow()) {
             self.notices.publish(context, NoticeKind::NoTime, &content);
         }
         self.inventories.start_slot(context, &mut self.notices);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use firemesh_dissemination::context::{Context, Received, to_own_item};
+use firemesh_dissemination::context::{Received, to_own_item};
 use firemesh_dissemination::state::store::LiveItem;
 use firemesh_dissemination::wire::broadcast::OVERHEAD_BYTES;
 use firemesh_dissemination::wire::item::{
@@ -12,6 +12,7 @@ use firemesh_link::budget::Budget;
 use firemesh_replica::item::ItemId;
 use firemesh_types::{Slot, UnitId};
 
+use super::Context;
 use super::backoff::Backoff;
 use crate::parameters::*;
 
@@ -176,7 +177,7 @@ impl Notices {
         if !context.is_forwarder() {
             context.advertise_for(VOLUNTEER_MS);
         }
-        context.published_ms = context.now_ms;
+        context.activity.published_ms = context.now_ms;
         self.count_notice(context, kind, length);
         forward_notice(context, &item, context.time.slot);
         let is_urgent = matches!(kind, NoticeKind::Evidence | NoticeKind::Fingerprints);

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use firemesh_dissemination::context::Context;
 use firemesh_link::budget::Budget;
 use firemesh_link::drops::DropReason;
 use firemesh_link::frame::expand_time;
@@ -11,6 +10,7 @@ use firemesh_sync::{Collection, Contention, Listing, Request, Status, SyncMessag
 use firemesh_types::{FrameType, KeyId, UnitId, UnixMs};
 use rand::seq::SliceRandom;
 
+use super::Context;
 use super::sender::{Credential, Sender, compute_wire_id};
 use crate::parameters::*;
 use crate::tasks::admission::check_time;
@@ -132,7 +132,9 @@ impl Answers {
             (context.replica).observe_neighbour_epoch(request.hop_key_epoch);
         }
         // A node that has sent no digest lately was asked by a rogue.
-        if context.now_ms - context.advertised_ms > LIVE_MS / 2 || !allowance.has_balance(now) {
+        if context.now_ms - context.activity.advertised_ms > LIVE_MS / 2
+            || !allowance.has_balance(now)
+        {
             return Err(DropReason::OverBudget);
         }
         let mut byte_count = 0;

@@ -1,6 +1,5 @@
 //! Sends the node's own certificate to neighbours that may lack it, and so drop all of its frames.
 
-use firemesh_dissemination::context::Context;
 use firemesh_link::budget::Budget;
 use firemesh_link::work_stamp::StampSearch;
 use firemesh_log::Record;
@@ -8,6 +7,7 @@ use firemesh_sync::records::HeldRecord;
 use firemesh_types::{FrameType, KeyId};
 use rand::Rng;
 
+use super::Context;
 use super::sender::{Credential, Sender, compute_wire_id};
 use crate::parameters::*;
 

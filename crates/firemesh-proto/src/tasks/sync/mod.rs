@@ -15,7 +15,7 @@ mod tests;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use firemesh_dissemination::context::Context;
+use firemesh_dissemination::define_context;
 use firemesh_link::contact::Contact;
 use firemesh_link::drops::DropReason;
 use firemesh_log::Identity;
@@ -30,6 +30,11 @@ use self::sender::Sender;
 pub use self::sender::queue_head;
 use self::status::StatusSender;
 use crate::parameters::*;
+
+define_context! {
+    read: [Load, RepairClock, Selector],
+    write: [Activity, Convergence, Link, Outbox, Outputs, Peers, Random, Replica, Timer],
+}
 
 pub struct Reconciler {
     /// For the summaries of signed digests, and of statuses. Anyone can send the second in any name.

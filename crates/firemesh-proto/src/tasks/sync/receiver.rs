@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use firemesh_dissemination::context::Context;
 use firemesh_dissemination::wire::item::Item;
 use firemesh_link::budget::Budget;
 use firemesh_link::contact::Contact;
@@ -15,6 +14,7 @@ use firemesh_sync::records::compute_record_id;
 use firemesh_sync::{Assembler, Fragment};
 use firemesh_types::UnitId;
 
+use super::Context;
 use crate::composition::{add_record, add_record_from};
 use crate::parameters::*;
 use crate::wire::sync_frame::compute_record_tag;

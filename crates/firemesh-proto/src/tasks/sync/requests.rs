@@ -2,7 +2,6 @@
 
 use std::cmp::Ordering;
 
-use firemesh_dissemination::context::Context;
 use firemesh_link::budget::Budget;
 use firemesh_link::radio::Ticket;
 use firemesh_sync::{
@@ -12,6 +11,7 @@ use firemesh_sync::{
 use firemesh_types::{FrameType, Slot, UnitId};
 use rand::Rng;
 
+use super::Context;
 use crate::parameters::*;
 use crate::tasks::live_volunteer::is_channel_idle;
 use crate::wire::sync_frame::{compute_request_tag, encode_sync_frame};

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use firemesh_dissemination::context::Context;
 use firemesh_dissemination::records::ROTATION_RANK;
+use firemesh_dissemination::view::parts::{Convergence, Load, Outbox, Replica};
+use firemesh_dissemination::view::{Reads, View, Writes};
 use firemesh_link::budget::Budget;
 use firemesh_link::radio::Ticket;
 use firemesh_log::compress_record;
@@ -15,6 +16,7 @@ use firemesh_sync::{
 use firemesh_types::{FrameType, UnitId};
 use rand::Rng;
 
+use super::Context;
 use crate::parameters::*;
 use crate::wire::sync_frame::{compute_record_tag, encode_sync_frame};
 
@@ -90,7 +92,10 @@ pub fn is_forwarder(context: &Context) -> bool {
 }
 
 /// Queues the unit's report under a retired key, or else its head.
-pub fn queue_head(context: &mut Context, unit: UnitId) {
+pub fn queue_head(
+    context: &mut View<impl Reads<Convergence> + Reads<Load> + Reads<Replica> + Writes<Outbox>>,
+    unit: UnitId,
+) {
     if let Some(head) = context.replica.ledger.get_latest_head(unit)
         && !context.convergence.is_active(context.now_ms)
         && context.count_queued_record_bytes(HEAD_RANK) < 4 * MAX_OUTBOX_BYTES
@@ -126,14 +131,17 @@ fn get_order(record: &HeldRecord) -> Order {
 }
 
 /// A head from a file of version 1 can exceed a frame.
-fn split_head(context: &Context, item: &Arc<[u8]>) -> Vec<Arc<[u8]>> {
+fn split_head(
+    context: &View<impl Reads<Load> + Reads<Replica>>,
+    item: &Arc<[u8]>,
+) -> Vec<Arc<[u8]>> {
     match item.len() <= context.load.get_max_payload() {
         true => vec![item.clone()],
         false => split_bytes(context, false, item),
     }
 }
 
-fn split_bytes(context: &Context, is_proof: bool, bytes: &[u8]) -> Vec<Arc<[u8]>> {
+fn split_bytes(context: &View<impl Reads<Load>>, is_proof: bool, bytes: &[u8]) -> Vec<Arc<[u8]>> {
     let fragments = encode_fragments(
         is_proof,
         bytes,

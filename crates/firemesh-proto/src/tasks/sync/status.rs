@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use firemesh_dissemination::context::Context;
 use firemesh_link::budget::Budget;
 use firemesh_link::contact::Contact;
 use firemesh_link::radio::Ticket;
@@ -10,6 +9,7 @@ use firemesh_sync::{Collection, Contention, MAX_UNKNOWN_KEY_COUNT, Status, SyncM
 use firemesh_types::{FrameType, KeyId, UnitId};
 use rand::Rng;
 
+use super::Context;
 use crate::parameters::*;
 use crate::wire::sync_frame::encode_sync_frame;
 

@@ -1,6 +1,7 @@
 //! What forged frames and lost devices can draw from one node.
 
 use firemesh_dissemination::testing::{SLOT, create_context};
+use firemesh_dissemination::view::NodeState;
 use firemesh_link::work_stamp::{STAMP_LEVEL_COUNT, StampSearch};
 use firemesh_log::{Authority, Record, compress_record};
 use firemesh_sync::records::compute_record_id;
@@ -15,7 +16,7 @@ use crate::wire::sync_frame::compute_record_tag;
 /// A node whose clock stands still, so that no budget refills, with one neighbour in its roster.
 struct Listener {
     authority: Authority,
-    context: Context,
+    context: NodeState,
     reconciler: Reconciler,
     contact: Contact,
     /// Of the frames that it receives.
@@ -99,7 +100,7 @@ impl Listener {
     ) -> Result<(), DropReason> {
         (self.reconciler)
             .handle_message(
-                &mut self.context,
+                &mut self.context.narrow(),
                 &self.contact,
                 self.sender,
                 message,
@@ -243,14 +244,17 @@ fn a_unit_that_asks_every_holder_gets_one_record_a_second() {
     // A copy is expensive in a full fleet.
     (context.load).update(600, 600, 10.0, [1.0, 0.0], 0.4, false);
     let mut answers = Answers::default();
-    assert_eq!(answers.ration_answer(&context, SENDER), usize::MAX);
-    (0..12).for_each(|_| answers.count_request(&context, SENDER));
+    assert_eq!(answers.ration_answer(&context.narrow(), SENDER), usize::MAX);
+    (0..12).for_each(|_| answers.count_request(&context.narrow(), SENDER));
     let record_counts = [0, 0, 1].map(|elapsed_s| {
         context.time.now = context.time.now + std::time::Duration::from_millis(1100 * elapsed_s);
-        answers.ration_answer(&context, SENDER)
+        answers.ration_answer(&context.narrow(), SENDER)
     });
     assert_eq!(record_counts, [1, 0, 1]);
-    assert_eq!(answers.ration_answer(&context, UnitId(2)), usize::MAX);
+    assert_eq!(
+        answers.ration_answer(&context.narrow(), UnitId(2)),
+        usize::MAX
+    );
 }
 
 #[test]
@@ -265,7 +269,7 @@ fn a_missing_head_is_requested_under_congestion_only_on_an_idle_channel() {
         (0..8).any(|_| {
             context.now_ms += 500;
             context.link.drain_outputs().for_each(drop);
-            reconciler.observe_digest(&mut context, SENDER, SLOT, &summary);
+            reconciler.observe_digest(&mut context.narrow(), SENDER, SLOT, &summary);
             context.link.drain_outputs().count() > 0
         })
     };

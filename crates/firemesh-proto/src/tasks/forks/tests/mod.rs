@@ -5,6 +5,7 @@ mod colluders;
 use std::sync::Arc;
 
 use firemesh_dissemination::context::to_own_item;
+use firemesh_dissemination::view::NodeState;
 use firemesh_dissemination::wire::broadcast::OVERHEAD_BYTES;
 use firemesh_dissemination::wire::item::{
     Item, NOTICE_OVERHEAD_BYTES, compute_item_id, encode_notice,
@@ -33,7 +34,7 @@ fn create_sender() -> Identity {
 }
 
 /// Returns the context of unit 0, and a bundle of units 1 to 4 from `SENDER`.
-fn create_listener(radio: RadioProfile) -> (Context, Received) {
+fn create_listener(radio: RadioProfile) -> (NodeState, Received) {
     let mut authority = Authority::new(&[1; 32], 500);
     let [listener, signers @ ..] = [2, 3, 4, 5, 6].map(|index| {
         (authority.enroll(&format!("unit-{index}"), UnitKind::Crew, &[index; 32])).unwrap()
@@ -71,13 +72,13 @@ fn create_listener(radio: RadioProfile) -> (Context, Received) {
 }
 
 /// Moves the time to `now_ms` after the start of slot 110. The node has just heard a neighbour.
-fn set_time(context: &mut Context, now_ms: Ms) {
+fn set_time(context: &mut NodeState, now_ms: Ms) {
     (context.now_ms, context.peers.heard_ms, context.joined_ms) = (now_ms, now_ms, -60_000);
     context.time.now = Monotonic::from_micros(1000 * now_ms as u64);
     (context.time.unix_ms, context.time.slot) = (110 * 500 + now_ms, 110 + now_ms as Slot / 500);
 }
 
-fn add_to_history(context: &mut Context, item: &Arc<[u8]>) {
+fn add_to_history(context: &mut NodeState, item: &Arc<[u8]>) {
     let bundle = context.decode_bundle(&item[1..]).unwrap();
     (context.replica.history).add_coverage(&bundle, 1, false, &context.replica.directory);
     (context.replica.history).append_item(110, bundle.slot(), item, &mut Vec::new());
@@ -126,7 +127,7 @@ fn encode_inventory(encoded_bundles: &[&[u8]]) -> Vec<u8> {
 }
 
 struct Node {
-    context: Context,
+    context: NodeState,
     audit: ForkAudit,
 }
 
@@ -160,7 +161,8 @@ impl Node {
         let Some(Item::Notice(notice)) = Item::decode(&item.bytes) else {
             panic!("the notice does not decode");
         };
-        self.audit.handle_notice(&mut self.context, &notice, &item);
+        self.audit
+            .handle_notice(&mut self.context.narrow(), &notice, &item);
         self.context.store.contains(item.id)
     }
 
@@ -169,9 +171,9 @@ impl Node {
         let now_ms = self.context.now_ms + 25;
         set_time(&mut self.context, now_ms);
         if now_ms % 500 == 0 {
-            self.audit.start_slot(&mut self.context);
+            self.audit.start_slot(&mut self.context.narrow());
         }
-        self.audit.poll(&mut self.context);
+        self.audit.poll(&mut self.context.narrow());
         Vec::from_iter(self.context.outbox.queue.drain(..).map(|item| item.bytes))
     }
 
@@ -254,7 +256,7 @@ fn a_large_request_does_not_displace_a_small_one() {
             notices,
             ..
         } = &mut node.audit;
-        fingerprints.add_request(&mut node.context, notices, &notice, request);
+        fingerprints.add_request(&mut node.context.narrow(), notices, &notice, request);
     }
     assert_eq!(node.count_fingerprints(), 1);
 }
@@ -333,7 +335,7 @@ fn a_late_witness_ends_the_evidence_of_a_bundle_under_congestion() {
             },
             item.id,
         );
-        node.audit.observe_bundle(&node.context, item);
+        node.audit.observe_bundle(&node.context.narrow(), item);
         assert!((0..32).all(|_| node.run_step().is_empty()));
         node.audit.observe_listing(lister, |other| other == id);
         assert_eq!(
@@ -347,7 +349,7 @@ fn a_late_witness_ends_the_evidence_of_a_bundle_under_congestion() {
 fn a_large_bundle_from_outside_the_forwarder_set_awaits_a_witness_on_an_idle_channel() {
     let (mut context, item) = create_listener(RadioProfile::default());
     (context.load.idle_share, context.now_ms) = (0.1, STARTUP_MS);
-    assert!(EvidenceQueue::default().observe_bundle(&context, item));
+    assert!(EvidenceQueue::default().observe_bundle(&context.narrow(), item));
 }
 
 /// `SENDER` publishes a burst of inventories, and after `delay_ms` one notice of `kind`.
@@ -401,10 +403,14 @@ fn an_honest_author_loses_no_notice_to_its_budget_on_a_busy_channel() {
             .into_iter()
             .for_each(|node| set_time(&mut node.context, 25 * step));
         let notices = &mut author.audit.notices;
-        if notices.is_turn(&mut author.context, NoticeKind::Fingerprints, Some(100)) {
+        if notices.is_turn(
+            &mut author.context.narrow(),
+            NoticeKind::Fingerprints,
+            Some(100),
+        ) {
             notice_count += 1;
             notices.publish(
-                &mut author.context,
+                &mut author.context.narrow(),
                 NoticeKind::Fingerprints,
                 &notice_count.to_be_bytes(),
             );
@@ -437,7 +443,7 @@ fn start_node(
     (authority, identities): &(Authority, Vec<Identity>),
     index: usize,
     seed: u8,
-) -> Context {
+) -> NodeState {
     start_context(&Boot {
         identity: Arc::new(identities[index].clone()),
         roster: Arc::new(authority.build_roster()),
@@ -484,7 +490,7 @@ fn a_false_checkpoint_is_found_by_one_of_two_nodes_that_each_lack_a_run() {
 }
 
 /// Returns a bundle of `SENDER` whose update in slot 100 links to `link_slot`.
-fn create_linked_bundle(context: &Context, item: &Received, link_slot: Slot) -> Bundle {
+fn create_linked_bundle(context: &NodeState, item: &Received, link_slot: Slot) -> Bundle {
     let certificate = context.replica.directory.get_current(SENDER).unwrap();
     let update = Update {
         slot: 100,
@@ -513,7 +519,7 @@ fn an_old_bundle_is_refused_if_a_link_skips_a_slot() {
         let bundle = create_linked_bundle(&context, &item, link_slot);
         item.bytes = encode_bundle_item(&encode_bundle(&bundle)).into();
         let id = item.id;
-        Intake::default().add_bundle(&mut context, item, true);
+        Intake::default().add_bundle(&mut context.narrow(), item, true);
         assert_eq!(context.store.contains(id), is_accepted);
     }
 }
@@ -533,7 +539,7 @@ fn an_update_inside_a_long_link_is_proved() {
     });
     item.bytes = items.next().unwrap();
     (context.replica.history).append_item(110, 95, &items.next().unwrap(), &mut Vec::new());
-    Intake::default().add_bundle(&mut context, item, true);
+    Intake::default().add_bundle(&mut context.narrow(), item, true);
     assert!(
         context
             .replica
@@ -569,7 +575,7 @@ fn a_bundle_that_fits_no_notice_of_evidence_is_refused() {
         });
         (context.time.slot, context.time.unix_ms) = (100, 50_000);
         let id = item.id;
-        Intake::default().add_bundle(&mut context, item, false);
+        Intake::default().add_bundle(&mut context.narrow(), item, false);
         assert_eq!(context.store.contains(id), is_accepted);
     }
 }
