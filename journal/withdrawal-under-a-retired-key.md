@@ -13,7 +13,35 @@ Witnesses even passed the zone on without its withdrawal. No node can tell this 
 
 **Cost.** A thief with a hop key can now remove, once, each safety zone from before the revocation. He could do so until the revocation anyway, and a missing safety zone is the lesser harm.
 
-**Orders stay open.** The same rule would let that thief replace an evacuation order with a text of his own, and neither of the two errs on the safe side. They need the witness's signature.
+**Orders differ.** The same rule would let that thief replace an evacuation order with a text of his own, and neither of the two errs on the safe side. They need the witness's signature.
+
+## Orders
+
+| Option | Verdict |
+| --- | --- |
+| Every order under a retired key lapses | A lost command device would end an evacuation order. |
+| A witness passes the later order on, and nodes show it | A stolen key and any second device could then give orders after the revocation. |
+| **A witness signs a supersession that carries the later order as evidence, and nodes show only that the earlier one is replaced** | Chosen. That pair can only mark orders whose own key is retired. For any other, the witness needs the command role. |
+
+Witnesses wait 3 s for the successor key's own repeat, and then 1.5 s × ln(1 + a hash modulo the fleet's size). So one or two sign, without use of the random generator.
+**Cost.** The crew must ask for the new text. If one command key supersedes another's order, and no command node took that in time, the order stands at nodes that were away, as it does for its issuer.
+
+The expected failure required the later order, or the removal of the earlier one. It now requires the supersession, and that the later order is not shown.
+
+## A thief's cancellation
+
+Two tests had the same inputs and opposite results: one required that a revoked command key's cancellation stays, and the expected failure that it ends. A revocation has no time of theft.
+
+| Option | Verdict |
+| --- | --- |
+| Keep it | A crew in danger has no alarm. |
+| A flag or a time for `revoke` | It needs a new record, and the operator rarely knows when a device was taken. |
+| Reopen all | A drill of last week raises hundreds of alarms. |
+| **Reopen emergencies of the last 24 hours and hazard zones, after a revocation or a mark** | Chosen. Stand-downs already follow that rule. A plain rotation keeps its cancellations. |
+
+The time is the emergency's own, which the thief cannot choose. Witnesses wait 5 s after a rotation, because its certificate can overtake the revocation.
+**Cost.** After the loss of a command device, someone must cancel that day's emergencies again.
+`cancellation_outlasts_the_revocation_of_its_signer` required the unsafe result. Two tests with its assertions replace it, for a rotation and for an emergency of an earlier day.
 
 ## The deletion in TAK
 

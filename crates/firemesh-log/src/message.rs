@@ -1,7 +1,7 @@
 //! A unit's signed messages. They use its Ed25519 key, so no number of them can harm its log.
 //!
 //! The encoding is a prefix byte, the key's epoch, the content, for a cancellation its whole
-//! emergency or zone, and a signature of all of those.
+//! emergency or zone, for a supersession its whole successor, and a signature of all of those.
 
 use std::sync::Arc;
 
@@ -59,7 +59,7 @@ pub fn is_message(bytes: &[u8]) -> bool {
 
 impl SignedMessage {
     /// A cancellation needs its `target`, and carries it, so that no node learns of an emergency or
-    /// zone without its cancellation, and no canceller can invent one.
+    /// zone without its cancellation, and no canceller can invent one. A supersession carries its successor as evidence.
     pub fn sign(
         identity: &Identity,
         stamp: MessageStamp,
@@ -142,6 +142,8 @@ impl SignedMessage {
         let mut hasher = blake3::Hasher::new_derive_key("firemesh v1 message id");
         hasher.update(&certificate.incident_id);
         hasher.update(&serialize(&content));
+        // A supersession's successor is only evidence, which no node shows.
+        let target = target.filter(|_| matches!(content.body, MessageBody::Cancellation { .. }));
         Self {
             message: Message {
                 id: MessageId(truncate_hash(hasher.finalize())),
@@ -175,7 +177,18 @@ fn check_body(
         {
             (zone.key.unit != own_unit).then_some("withdraw another unit's zone")
         }
-        (MessageBody::Cancellation { target: id, .. }, _) | (_, Some(Message { id, .. })) => {
+        (MessageBody::Supersession { order, successor }, Some(evidence))
+            if evidence.id == *successor
+                && evidence.body.get_superseded_order() == Some(*order) =>
+        {
+            None
+        }
+        (
+            MessageBody::Cancellation { target: id, .. }
+            | MessageBody::Supersession { successor: id, .. },
+            _,
+        )
+        | (_, Some(Message { id, .. })) => {
             return Err(MessageRefusal::UnknownMessage(*id));
         }
         (MessageBody::Duty { unit, .. }, _) => {

@@ -16,6 +16,7 @@ enum Topic {
     Zones,
     Traffic,
     Cancellations(MessageId),
+    Supersessions(MessageId),
     Receipts(MessageId),
     Tallies(MessageId),
     Duty(UnitId),
@@ -48,6 +49,7 @@ impl Topic {
             MessageBody::Zone(_) => Self::Zones,
             MessageBody::Traffic(_) => Self::Traffic,
             MessageBody::Cancellation { target, .. } => Self::Cancellations(target),
+            MessageBody::Supersession { order, .. } => Self::Supersessions(order),
             MessageBody::Receipt { message, .. } => Self::Receipts(message),
             MessageBody::Tally { order, .. } => Self::Tallies(order),
             MessageBody::Duty { unit, .. } => Self::Duty(unit),
@@ -120,6 +122,27 @@ impl MessageBoard {
 
     pub fn iter_orders(&self) -> impl Iterator<Item = &ShownMessage> {
         self.iter_topic(Topic::Orders, None)
+    }
+
+    /// Returns the order that replaces `order`. The board lacks it if only a witness has reported it.
+    pub fn find_successor(
+        &self,
+        order: &ShownMessage,
+        has_command_role: impl Fn(UnitId) -> bool,
+    ) -> Option<MessageId> {
+        let id = order.message.id;
+        let held = (self.iter_orders().map(|shown| &shown.message))
+            .filter(|other| other.body.get_superseded_order() == Some(id))
+            .max_by_key(|other| other.serial);
+        // A thief with a second device must not withdraw an order whose own key is trusted.
+        let mut witnesses = (self.iter_topic(Topic::Supersessions(id), None)).filter(|witness| {
+            witness.trust == Trust::Trusted
+                && (order.trust != Trust::Trusted || has_command_role(witness.message.key.unit))
+        });
+        (held.map(|other| other.id)).or_else(|| match witnesses.next()?.message.body {
+            MessageBody::Supersession { successor, .. } => Some(successor),
+            _ => None,
+        })
     }
 
     pub fn iter_texts(&self) -> impl Iterator<Item = &ShownMessage> {
@@ -250,4 +273,50 @@ fn get_index(ShownMessage { message, .. }: &ShownMessage) -> (Topic, UnitId, Mes
         message.key.unit,
         message.id,
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_types::KeyId;
+
+    use super::*;
+
+    fn create_message(index: u8, trust: Trust, body: MessageBody) -> ShownMessage {
+        let message = Message {
+            id: MessageId([index; 20]),
+            key: KeyId {
+                unit: UnitId(index.into()),
+                epoch: 0,
+            },
+            time_ms: None,
+            serial: 0,
+            body,
+        };
+        ShownMessage { message, trust }
+    }
+
+    #[test]
+    fn witness_needs_a_trusted_key_and_for_a_trusted_order_the_command_role() {
+        for (order_trust, witness_trust, is_command, is_superseded) in [
+            (Trust::Revoked, Trust::Trusted, false, true),
+            (Trust::Revoked, Trust::Revoked, true, false),
+            (Trust::Trusted, Trust::Trusted, false, false),
+            (Trust::Trusted, Trust::Trusted, true, true),
+        ] {
+            let body = MessageBody::Order {
+                text: "Go".to_owned(),
+                addressees: Default::default(),
+                supersedes: None,
+            };
+            let (order, successor) = (create_message(0, order_trust, body), MessageId::MAX);
+            let body = MessageBody::Supersession {
+                order: order.message.id,
+                successor,
+            };
+            let mut board = MessageBoard::default();
+            board.insert_message(&create_message(1, witness_trust, body));
+            let expected = is_superseded.then_some(successor);
+            assert_eq!(board.find_successor(&order, |_| is_command), expected);
+        }
+    }
 }

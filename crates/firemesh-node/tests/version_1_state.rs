@@ -425,7 +425,9 @@ fn describe_message(message: &Message) -> String {
                 zone.expiry_ms
             )
         }
-        MessageBody::Traffic(_) => unreachable!("no file holds a traffic report"),
+        MessageBody::Traffic(_) | MessageBody::Supersession { .. } => {
+            unreachable!("no fixture holds a traffic report or a supersession")
+        }
     };
     format!(
         "{:.8} {}: {content}",

@@ -77,7 +77,11 @@ export class MessagePanels {
     this.#emergencyButton.openIds = own.map(({ id }) => id);
     const others = open.filter((emergency) => !own.includes(emergency));
     const describe = (/** @type {Emergency} */ emergency) => describeEmergency(emergency, view, this.#onSelect);
+    const newestOwnOrder = orders.filter((order) => listAddressees(order).includes(own_id)).slice(0, 1);
     return [
+      ...newestOwnOrder
+        .filter((order) => isSuccessorMissing(order, orders))
+        .map((order) => describeOrder(order, view, false)),
       ...orders.filter((order) => isOrderUnanswered(order, own_id)).map((order) => describeOrder(order, view, false)),
       ...own.map(describe),
       ...others.filter(({ acknowledged_by }) => !hasSigner(acknowledged_by, own_id)).map(describe),
@@ -130,6 +134,11 @@ function isOrderUnanswered({ superseded_by, not_received, received, signed_by },
   return !superseded_by && signed_by.unit_id !== unitId && (not_received.includes(unitId) || received.includes(unitId));
 }
 
+/** @type {(order: Order, orders: Order[]) => boolean} */
+function isSuccessorMissing({ superseded_by }, orders) {
+  return superseded_by !== null && orders.every(({ id }) => id !== superseded_by);
+}
+
 /** @type {(failure: string | null) => MessageRow[]} */
 function describeUnsentEmergency(failure) {
   if (failure === null) return [];
@@ -178,6 +187,10 @@ function describeOrder(order, { messages, units, time }, hasTally) {
   const row = { id, title: `${kind} from ${describeSignature(order.signed_by, time)}`, text };
   /** @type {MessageRow["buttons"]} */
   const buttons = isUnanswered ? [["Acknowledge", () => acknowledgeMessage(id)]] : [];
+  if (isSuccessorMissing(order, messages.orders)) {
+    const state = "It no longer applies, and its replacement cannot be delivered. Ask command.";
+    return { ...row, state, tone: "caution", buttons };
+  }
   if (!hasTally) {
     const state = acknowledged.includes(messages.own_id) ? "You have acknowledged it." : "";
     return { ...row, state, tone: isUnanswered && "caution", buttons };

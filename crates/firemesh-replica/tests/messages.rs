@@ -1,5 +1,7 @@
 //! The merge rule of messages: its algebra, its quotas and rates, and whose word counts.
 
+#[path = "messages/retired_keys.rs"]
+mod retired_keys;
 #[path = "messages/traffic.rs"]
 mod traffic;
 #[path = "messages/zones.rs"]

@@ -87,6 +87,11 @@ pub enum MessageBody {
     Zone(Box<Zone>),
     /// The aircraft that the signer hears. It replaces the signer's earlier one.
     Traffic(Vec<ReportedTrack>),
+    /// The signer took `successor`, which supersedes `order`, before it knew that order's key to be retired.
+    Supersession {
+        order: MessageId,
+        successor: MessageId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -215,7 +220,16 @@ impl MessageBody {
         match self {
             Self::Cancellation { target: id, .. }
             | Self::Receipt { message: id, .. }
-            | Self::Tally { order: id, .. } => Some(*id),
+            | Self::Tally { order: id, .. }
+            | Self::Supersession { order: id, .. } => Some(*id),
+            _ => None,
+        }
+    }
+
+    /// Returns the order that this order replaces.
+    pub fn get_superseded_order(&self) -> Option<MessageId> {
+        match self {
+            Self::Order { supersedes, .. } => *supersedes,
             _ => None,
         }
     }

@@ -124,7 +124,7 @@ impl Messages {
                 .map(|shown| build_emergency(snapshot, shown))
                 .collect(),
             orders: (orders.iter())
-                .filter_map(|shown| build_order(snapshot, shown, &orders))
+                .filter_map(|shown| build_order(snapshot, shown))
                 .collect(),
             texts: (sort_newest_first(board.iter_texts()).into_iter())
                 .map(|shown| build_text(snapshot, shown))
@@ -182,11 +182,7 @@ fn build_emergency(snapshot: &Snapshot, shown: &ShownMessage) -> Emergency {
     }
 }
 
-fn build_order(
-    snapshot: &Snapshot,
-    shown: &ShownMessage,
-    orders: &[&ShownMessage],
-) -> Option<Order> {
+fn build_order(snapshot: &Snapshot, shown: &ShownMessage) -> Option<Order> {
     let (id, body) = (shown.message.id, &shown.message.body);
     let MessageBody::Order {
         addressees,
@@ -196,15 +192,14 @@ fn build_order(
     else {
         return None;
     };
-    let successor = orders.iter().find(|other| {
-        matches!(other.message.body, MessageBody::Order { supersedes, .. } if supersedes == Some(id))
-    });
+    let successor =
+        (snapshot.messages).find_successor(shown, |unit| has_command_role(snapshot, unit));
     let mut order = Order {
         id: id.to_string(),
         signed_by: Signature::build(snapshot, shown),
         text: get_text(shown),
         supersedes: supersedes.map(|id| id.to_string()),
-        superseded_by: successor.map(|other| other.message.id.to_string()),
+        superseded_by: successor.map(|id| id.to_string()),
         not_received: Vec::new(),
         received: Vec::new(),
         acknowledged: Vec::new(),

@@ -325,3 +325,19 @@ test("a viewer has no fault while one hub is connected, and a banner once none i
   hubs[1].problem = "refused";
   await waitForText(page, "#banner", "No backhaul");
 });
+
+test("an order whose replacement cannot be delivered is urgent until a later order", async () => {
+  /** @type {object[]} */
+  const laterOrders = [];
+  const { page } = await openIncident({
+    messages: (messages) => {
+      const signed_by = { unit_id: 1, callsign: "Base", key_epoch: 0, trust: "revoked", time: null };
+      const receipts = { not_received: [], received: [], acknowledged: [messages.own_id] };
+      const order = { id: "a", signed_by, text: "Go", supersedes: null, superseded_by: "b", ...receipts };
+      messages.orders = [...laterOrders.map((fields) => ({ ...order, ...fields })), order];
+    },
+  });
+  await waitForText(page, "#urgent li", /Replaced order.*Go.*no longer applies/);
+  laterOrders.push({ id: "c", superseded_by: null });
+  await page.locator("#urgent li", { hasText: "no longer applies" }).waitFor({ state: "detached" });
+});

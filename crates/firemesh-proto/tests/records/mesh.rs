@@ -288,6 +288,11 @@ impl Mesh {
         protocol.unwrap().get_status(self.get_now())
     }
 
+    /// Call it while no node runs.
+    pub fn skip_time(&mut self, duration_ms: UnixMs) {
+        self.elapsed_ms += duration_ms as u64;
+    }
+
     pub fn run_for(&mut self, duration_s: u64) {
         self.run_until(duration_s, |_| false);
     }

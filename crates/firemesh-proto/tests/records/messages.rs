@@ -211,21 +211,47 @@ fn successor_key_repeats_its_order_duty_state_and_cancellation() {
     });
 }
 
-#[test]
-fn cancellation_outlasts_the_revocation_of_its_signer() {
-    let mut mesh = start_mesh();
-    let id = raise_emergency(&mut mesh, CREW_INDEX);
-    mesh.run_for(3);
-    cancel(&mut mesh, COMMAND_INDEX, id).unwrap();
-    wait_for_all(&mut mesh, 3, |node| is_cancelled(node, id));
+/// Returns an emergency that command has cancelled at every node.
+fn cancel_crew_emergency(mesh: &mut Mesh) -> MessageId {
+    let id = raise_emergency(mesh, CREW_INDEX);
+    wait_for_all(mesh, 3, |node| is_open(node, id));
+    cancel(mesh, COMMAND_INDEX, id).unwrap();
+    wait_for_all(mesh, 3, |node| is_cancelled(node, id));
+    id
+}
+
+/// Ends the command node, and submits the `records` that retire its key.
+#[track_caller]
+fn assert_stays_cancelled(mesh: &mut Mesh, id: MessageId, records: &[Record]) {
     mesh.kill_node(COMMAND_INDEX);
-    let revocation = mesh.revoke_unit(COMMAND_INDEX);
-    mesh.submit_records(1, &revocation);
+    mesh.submit_records(1, records);
     mesh.run_for(20);
     mesh.nodes[3].roster = mesh.authority.build_roster().into();
-    restart_with_empty_disk(&mut mesh, 3);
-    assert!(!mesh.run_until(15, |nodes| nodes.iter().any(|node| is_open(node, id))));
+    restart_with_empty_disk(mesh, 3);
+    assert!(!mesh.run_until(25, |nodes| nodes.iter().any(|node| is_open(node, id))));
     assert!(is_cancelled(&mesh.nodes[3], id));
+}
+
+#[test]
+fn cancellation_outlasts_the_replacement_of_its_signers_device() {
+    let mut mesh = start_mesh();
+    let id = cancel_crew_emergency(&mut mesh);
+    let rotation = mesh.rotate_key(COMMAND_INDEX);
+    assert_stays_cancelled(&mut mesh, id, &[rotation]);
+}
+
+#[test]
+fn cancellation_of_an_earlier_day_outlasts_the_revocation_of_its_signer() {
+    let mut mesh = start_mesh();
+    let id = cancel_crew_emergency(&mut mesh);
+    for index in 0..5 {
+        mesh.kill_node(index);
+    }
+    mesh.skip_time(DAY_MS);
+    (0..5).for_each(|index| mesh.start_node(index));
+    mesh.run_for(10);
+    let revocation = mesh.revoke_unit(COMMAND_INDEX);
+    assert_stays_cancelled(&mut mesh, id, &revocation);
 }
 
 #[test]
@@ -406,13 +432,18 @@ fn order_of_a_lone_node_under_a_past_time_arrives_at_the_heal() {
     assert!(is_delivered, "the order has expired unseen");
 }
 
-/// The known issue "A withdrawn order can stand as current".
-#[test]
-#[should_panic(expected = "the withdrawn order stands")]
-fn node_that_was_away_learns_of_a_withdrawal_whose_key_is_revoked() {
-    let mut mesh = start_mesh();
-    let order = send_order(&mut mesh);
-    wait_for_all(&mut mesh, 3, |node| is_shown(node, order));
+/// Returns the units whose trusted keys report that `successor` has superseded `order`.
+fn list_witnesses(node: &Node, order: MessageId, successor: MessageId) -> Vec<UnitId> {
+    let body = MessageBody::Supersession { order, successor };
+    let reports = (list_messages(node).into_values())
+        .filter(|shown| shown.message.body == body && shown.trust == Trust::Trusted);
+    Vec::from_iter(reports.map(|shown| shown.message.key.unit))
+}
+
+/// Returns an order and its successor, which the crew has missed.
+fn supersede_order_without_the_crew(mesh: &mut Mesh) -> (MessageId, MessageId) {
+    let order = send_order(mesh);
+    wait_for_all(mesh, 3, |node| is_shown(node, order));
     mesh.nodes[CREW_INDEX].partition = 1;
     let body = MessageBody::Order {
         text: "Hold".to_owned(),
@@ -421,30 +452,57 @@ fn node_that_was_away_learns_of_a_withdrawal_whose_key_is_revoked() {
     };
     let successor = mesh.send_message(COMMAND_INDEX, body).unwrap();
     assert!(mesh.run_until(3, |nodes| is_shown(&nodes[1], successor)));
+    (order, successor)
+}
+
+#[test]
+fn node_that_was_away_learns_of_a_withdrawal_whose_key_is_revoked() {
+    let mut mesh = start_mesh();
+    let (order, successor) = supersede_order_without_the_crew(&mut mesh);
     mesh.kill_node(COMMAND_INDEX);
     let revocation = mesh.revoke_unit(COMMAND_INDEX);
     mesh.submit_records(1, &revocation);
     mesh.run_for(5);
     mesh.nodes[CREW_INDEX].partition = 0;
     let is_withdrawn = mesh.run_until(20, |nodes| {
-        is_shown(&nodes[CREW_INDEX], successor) || !is_shown(&nodes[CREW_INDEX], order)
+        !list_witnesses(&nodes[CREW_INDEX], order, successor).is_empty()
     });
     assert!(is_withdrawn, "the withdrawn order stands");
+    assert!(!is_shown(&mesh.nodes[CREW_INDEX], successor));
 }
 
-/// The known issue "A thief's cancellation". The same inputs come from a command device that is lost later.
 #[test]
-#[should_panic(expected = "the emergency stays cancelled")]
+fn rotation_on_the_same_device_delivers_the_successor_and_needs_no_witness() {
+    let mut mesh = start_mesh();
+    let (order, successor) = supersede_order_without_the_crew(&mut mesh);
+    rotate_key(&mut mesh, COMMAND_INDEX);
+    mesh.run_for(10);
+    mesh.nodes[CREW_INDEX].partition = 0;
+    wait_for_all(&mut mesh, 20, |node| is_shown(node, successor));
+    assert_eq!(list_witnesses(&mesh.nodes[1], order, successor), []);
+}
+
+#[test]
 fn revocation_of_a_stolen_command_key_reopens_what_it_has_cancelled() {
     let mut mesh = start_mesh();
-    let id = raise_emergency(&mut mesh, CREW_INDEX);
-    wait_for_all(&mut mesh, 3, |node| is_open(node, id));
-    cancel(&mut mesh, COMMAND_INDEX, id).unwrap();
-    wait_for_all(&mut mesh, 3, |node| is_cancelled(node, id));
+    let id = cancel_crew_emergency(&mut mesh);
     let revocation = mesh.revoke_unit(COMMAND_INDEX);
     mesh.submit_records(1, &revocation);
-    let is_reopened = mesh.run_until(40, |nodes| is_open(&nodes[1], id));
+    let is_reopened = mesh.run_until(40, |nodes| nodes[1..].iter().all(|node| is_open(node, id)));
     assert!(is_reopened, "the emergency stays cancelled");
+}
+
+#[test]
+fn certificate_that_overtakes_the_revocation_keeps_no_cancellation() {
+    let mut mesh = start_mesh();
+    let id = cancel_crew_emergency(&mut mesh);
+    mesh.kill_node(COMMAND_INDEX);
+    let revocation = mesh.revoke_unit(COMMAND_INDEX);
+    let rotation = mesh.rotate_key(COMMAND_INDEX);
+    mesh.submit_records(CREW_INDEX, &[rotation]);
+    mesh.run_for(2);
+    mesh.submit_records(CREW_INDEX, &revocation);
+    assert!(mesh.run_until(40, |nodes| is_open(&nodes[1], id)));
 }
 
 #[test]

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::quota::Class;
 use super::receipt_carrier::ReceiptCarrier;
+use super::retired_keys::sign_repeat;
 use super::store::{Entry, MessageContext, MessageStore, Origin};
 
 /// The issuer collects receipts for this long before it signs a tally.
@@ -53,7 +54,7 @@ pub struct MessageAuthor {
 }
 
 impl Signatory<'_> {
-    fn get_key(&self) -> KeyId {
+    pub(super) fn get_key(&self) -> KeyId {
         self.identity.certificate.key
     }
 
@@ -61,7 +62,7 @@ impl Signatory<'_> {
         self.context.directory.get_known_trust(self.get_key()) == Trust::Trusted
     }
 
-    fn has_command_role(&self) -> bool {
+    pub(super) fn has_command_role(&self) -> bool {
         self.identity.certificate.has_command_role()
     }
 }
@@ -235,42 +236,14 @@ impl MessageAuthor {
             .min()
     }
 
-    /// Signs again what nodes no longer take from a retired key: this node's own messages, and each
-    /// cancellation that it may give, so that the emergency does not come back at a new node.
+    /// Signs what keeps the effect of the messages that nodes no longer take from a retired key.
     pub fn repeat_retired(&mut self, store: &mut MessageStore, signatory: Signatory) {
         if !signatory.is_trusted() || self.is_disabled {
             return;
         }
-        let repeat_message = |entry: &Entry| {
-            let (message, stamp) = (entry.get_message(), entry.signed.get_stamp());
-            let (stamp, body) = match message.body {
-                MessageBody::Emergency { .. } => return None,
-                _ if entry.origin == Origin::Own => (stamp, message.body.clone()),
-                MessageBody::Cancellation {
-                    target,
-                    on_behalf_of,
-                } => {
-                    let on_behalf_of = on_behalf_of.or(Some(message.key.unit));
-                    // The canceller's own repeat has the lower serial, and so precedes this one.
-                    let serial = stamp.serial.saturating_add(1);
-                    let body = MessageBody::Cancellation {
-                        target,
-                        on_behalf_of,
-                    };
-                    (MessageStamp { serial, ..stamp }, body)
-                }
-                _ => return None,
-            };
-            SignedMessage::sign(
-                signatory.identity,
-                stamp,
-                body,
-                entry.signed.get_attachment(),
-            )
-            .ok()
-        };
         let retired = store.iter_entries().filter(|entry| !entry.is_trusted());
-        for signed in Vec::from_iter(retired.filter_map(repeat_message)) {
+        let repeats = retired.filter_map(|entry| sign_repeat(store, signatory, entry));
+        for signed in Vec::from_iter(repeats) {
             self.add_signed(store, signatory, signed);
         }
     }

@@ -4,6 +4,7 @@ mod author;
 mod file;
 mod quota;
 mod receipt_carrier;
+mod retired_keys;
 mod store;
 
 pub use self::author::{MessageAuthor, Signatory};

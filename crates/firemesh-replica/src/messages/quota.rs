@@ -14,6 +14,7 @@ pub(super) enum Class {
     Emergency,
     Cancellation,
     Order,
+    Supersession,
     Duty,
     Text,
     Division,
@@ -50,6 +51,7 @@ impl Class {
             MessageBody::Receipt { state, .. } => Self::Receipt(*state),
             MessageBody::Duty { .. } => Self::Duty,
             MessageBody::Order { .. } => Self::Order,
+            MessageBody::Supersession { .. } => Self::Supersession,
             MessageBody::Tally { .. } => Self::Tally,
             MessageBody::Text { .. } => Self::Text,
             MessageBody::Division { .. } => Self::Division,
@@ -62,9 +64,11 @@ impl Class {
     /// Command's acknowledgement of an emergency does not wait behind the receipts of an order.
     pub fn get_collection(self, has_command_role: bool) -> Collection {
         match self {
-            Self::Emergency | Self::Cancellation | Self::Order | Self::Tally => {
-                Collection::UrgentMessages
-            }
+            Self::Emergency
+            | Self::Cancellation
+            | Self::Order
+            | Self::Supersession
+            | Self::Tally => Collection::UrgentMessages,
             Self::Zone(kind) if kind.is_restricted() => Collection::UrgentMessages,
             Self::Receipt(_) if !has_command_role => Collection::Receipts,
             _ => Collection::Messages,
@@ -74,7 +78,7 @@ impl Class {
     pub fn has_expiry(self) -> bool {
         matches!(
             self,
-            Self::Receipt(_) | Self::Order | Self::Tally | Self::Text
+            Self::Receipt(_) | Self::Order | Self::Supersession | Self::Tally | Self::Text
         )
     }
 
@@ -89,7 +93,7 @@ impl Class {
             (Self::Receipt(_), true) => (256, 256),
             (Self::Zone(_), false) => (16, 16),
             (Self::Zone(_), true) => (64, 64),
-            (Self::Order, _) => (32, 32),
+            (Self::Order | Self::Supersession, _) => (32, 32),
             (Self::Tally, _) => (64, 64),
         };
         Quota {

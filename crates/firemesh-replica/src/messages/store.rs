@@ -21,7 +21,7 @@ use super::quota::{Class, Quota, RateLimiter};
 use crate::directory::Directory;
 
 /// For orders, texts and their receipts. One without a time lasts until its quota displaces it.
-const LIFETIME_MS: UnixMs = 24 * 3_600_000;
+pub(super) const LIFETIME_MS: UnixMs = 24 * 3_600_000;
 /// An older traffic report is neither taken nor passed on.
 const TRAFFIC_LIFETIME_MS: UnixMs = 4000;
 /// The time that a trusted key has to repeat a cancellation by a retired command key.
@@ -68,9 +68,9 @@ pub(super) struct Entry {
     pub signed: SignedMessage,
     pub origin: Origin,
     pub trust: Trust,
-    collection: Collection,
+    pub has_command_role: bool,
     /// When this boot last saw the trust in the key change.
-    trust_since: Monotonic,
+    pub trust_since: Monotonic,
     /// True for this node's receipt of an order, while only its runs carry it.
     pub is_withheld: bool,
     is_shared: bool,
@@ -84,7 +84,7 @@ type Rank = (u64, Option<UnixMs>, MessageId);
 pub struct MessageStore {
     entries: BTreeMap<MessageId, Entry>,
     groups: BTreeMap<Group, BTreeSet<Rank>>,
-    /// The target, unit and id of each cancellation, receipt and tally.
+    /// The target, unit and id of each cancellation, supersession, receipt and tally.
     answers: BTreeSet<(MessageId, UnitId, MessageId)>,
     /// Neither shown nor shared. They stay until their expiry, because a TAK client may still show them.
     void_zones: BTreeMap<MessageId, Entry>,
@@ -139,6 +139,13 @@ impl Entry {
             || zone.is_some_and(|zone| zone.is_withdrawable_by_retired_key(*key))
     }
 
+    /// Returns the emergency or hazard of another unit that this message cancels.
+    pub fn get_silenced_alarm(&self) -> Option<&Message> {
+        let target = self.signed.get_attachment()?.get_message();
+        (target.key.unit != self.get_message().key.unit && !is_all_clear(&target.body))
+            .then_some(target)
+    }
+
     pub fn get_class(&self) -> Class {
         self.get_group().1
     }
@@ -152,10 +159,12 @@ impl Entry {
     }
 
     /// Of answers that say the same, the earliest under a trusted key stays, or else one that others take.
-    fn get_precedence(&self) -> (bool, bool, Reverse<Rank>) {
+    /// Command's supersession says more than another unit's.
+    fn get_precedence(&self) -> (bool, bool, bool, Reverse<Rank>) {
         (
             self.is_trusted(),
             self.is_admissible(),
+            self.has_command_role && self.get_class() == Class::Supersession,
             Reverse(self.get_rank()),
         )
     }
@@ -292,7 +301,7 @@ impl MessageStore {
         self.void_zones.values()
     }
 
-    /// Returns the cancellations, receipts and tallies of `target`: those of `unit`, or else all.
+    /// Returns the cancellations, supersessions, receipts and tallies of `target`: those of `unit`, or else all.
     pub(super) fn iter_answers(
         &self,
         target: MessageId,
@@ -465,7 +474,7 @@ impl MessageStore {
         let target = body.get_target();
         let issuer = target.and_then(|id| self.get_issuer(id));
         let units = match body {
-            MessageBody::Cancellation { .. } => vec![None],
+            MessageBody::Cancellation { .. } | MessageBody::Supersession { .. } => vec![None],
             _ => vec![Some(key.unit), issuer.or(Some(key.unit))],
         };
         (units.into_iter()).flat_map(move |unit| {
@@ -503,7 +512,8 @@ impl MessageStore {
         };
         first.id != second.id
             && match (&first.body, &second.body) {
-                (MessageBody::Cancellation { .. }, MessageBody::Cancellation { .. }) => precedes,
+                (MessageBody::Cancellation { .. }, MessageBody::Cancellation { .. })
+                | (MessageBody::Supersession { .. }, MessageBody::Supersession { .. }) => precedes,
                 _ if !held.is_trusted() => false,
                 (MessageBody::Receipt { state: held, .. }, MessageBody::Receipt { state, .. }) => {
                     is_same_unit && (held > state || held == state && precedes)
@@ -552,7 +562,7 @@ impl MessageStore {
             (false, true) => self.changes.push(MessageChange::Shared {
                 bytes,
                 origin: entry.origin,
-                collection: entry.collection,
+                collection: Class::from_body(body).get_collection(entry.has_command_role),
                 is_transient: body.is_transient(),
             }),
             (true, false) => self.changes.push(MessageChange::Unshared(bytes)),
@@ -606,10 +616,10 @@ fn get_rank(message: &Message) -> Rank {
 }
 
 fn create_entry(context: MessageContext, signed: SignedMessage, origin: Origin) -> Entry {
-    let Message { key, body, .. } = signed.get_message();
+    let key = signed.get_message().key;
     Entry {
-        trust: context.directory.get_known_trust(*key),
-        collection: Class::from_body(body).get_collection(context.has_command_role(*key)),
+        trust: context.directory.get_known_trust(key),
+        has_command_role: context.has_command_role(key),
         signed,
         origin,
         trust_since: context.now,
@@ -621,12 +631,9 @@ fn create_entry(context: MessageContext, signed: SignedMessage, origin: Origin) 
 /// A thief may have cancelled another unit's emergency beside a node that did not know of the theft.
 /// A withdrawn safety zone never returns.
 fn is_lapsed(context: MessageContext, entry: &Entry) -> bool {
-    let signer = entry.get_message().key.unit;
     !entry.is_trusted()
         && context.now - entry.trust_since >= REPEAT_TIMEOUT
-        && (entry.signed.get_attachment())
-            .map(SignedMessage::get_message)
-            .is_some_and(|target| target.key.unit != signer && !is_all_clear(&target.body))
+        && entry.get_silenced_alarm().is_some()
 }
 
 /// A revoked or marked key may have silenced an alarm, or called dangerous ground safe.

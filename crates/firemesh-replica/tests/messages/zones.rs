@@ -14,7 +14,7 @@ const LARGEST_KEY: KeyId = KeyId {
     epoch: u16::MAX,
 };
 
-fn create_zone(kind: ZoneKind, lifetime_s: i64) -> MessageBody {
+pub fn create_zone(kind: ZoneKind, lifetime_s: i64) -> MessageBody {
     MessageBody::Zone(Box::new(Zone {
         kind,
         name: String::new(),

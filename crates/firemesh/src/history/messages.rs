@@ -116,6 +116,7 @@ fn describe_body(body: &MessageBody) -> Vec<(&'static str, Option<String>, Vec<U
         MessageBody::Receipt { state, .. } => ("receipt", Some(to_variant_name(state)), Vec::new()),
         MessageBody::Duty { unit, state } => ("duty", Some(to_variant_name(state)), vec![*unit]),
         MessageBody::Order { addressees, .. } => ("order", None, list_units(addressees)),
+        MessageBody::Supersession { .. } => ("supersession", None, Vec::new()),
         MessageBody::Zone(zone) => ("zone", Some(to_variant_name(&zone.kind)), Vec::new()),
         MessageBody::Traffic(_) => ("traffic", None, Vec::new()),
         MessageBody::Text { .. } => ("text", None, Vec::new()),

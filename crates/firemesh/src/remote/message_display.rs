@@ -20,7 +20,7 @@ pub fn format_messages(messages: &Messages, picture: &Picture) -> String {
             messages
                 .orders
                 .iter()
-                .map(|order| describe_order(order, messages.own_id, picture)),
+                .map(|order| describe_order(order, messages, picture)),
         )
         .chain(messages.texts.iter().map(describe_text))
         .chain(cancelled.into_iter().map(describe));
@@ -74,10 +74,14 @@ fn describe_emergency(emergency: &Emergency, picture: &Picture) -> Block {
     )
 }
 
-fn describe_order(order: &Order, own_unit: UnitId, picture: &Picture) -> Block {
+fn describe_order(order: &Order, messages: &Messages, picture: &Picture) -> Block {
+    let own_unit = messages.own_id;
     let is_unanswered =
         order.not_received.contains(&own_unit) || order.received.contains(&own_unit);
-    let title = match order.superseded_by {
+    let title = match &order.superseded_by {
+        Some(id) if messages.orders.iter().all(|other| other.id != *id) => {
+            "SUPERSEDED, ASK COMMAND: order"
+        }
         Some(_) => "Superseded order",
         None if is_unanswered => "ORDER TO ACKNOWLEDGE",
         None => "Order",

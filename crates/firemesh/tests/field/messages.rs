@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
+use crate::clients::CotClient;
 use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, wait_until};
 use crate::receiver::Receiver;
 
@@ -220,4 +221,44 @@ fn emergency_that_is_not_on_disk_is_not_confirmed_and_still_spreads() {
     );
     let pointer = "/emergencies/0/signed_by/callsign";
     wait_for_value(&alpha, "/v1/messages", pointer, json!("Charlie"));
+}
+
+#[test]
+fn crew_that_was_away_is_told_that_a_revoked_key_had_superseded_its_order() {
+    let (fleet, receiver) = (
+        Fleet::enroll_units(UNIT_LIST),
+        Receiver::start_stationary(4.0),
+    );
+    let (alpha, charlie) = start_nodes(&fleet, &receiver);
+    let bravo = fleet.start_node("units/0001-bravo", &receiver);
+    let order = run_command(&fleet, "order Advance --everyone", &alpha);
+    wait_for_value(&alpha, "/v1/messages", "/orders/0/received", json!([1, 2]));
+    fleet.set_connected(&charlie, false);
+    let arguments = format!("order Hold --everyone --supersedes {order}");
+    let successor = json!(run_command(&fleet, &arguments, &alpha));
+    wait_for_value(&bravo, "/v1/messages", "/orders/0/id", successor.clone());
+    drop(alpha);
+    fleet.run_command("authority revoke authority Alpha --output revocation");
+    for node in [&bravo, &charlie] {
+        node.submit_records(&fleet.get_path("revocation/records.bin"));
+        wait_for_value(
+            node,
+            "/v1/messages",
+            "/orders/0/signed_by/trust",
+            json!("revoked"),
+        );
+    }
+    fleet.set_connected(&charlie, true);
+    wait_for_value(
+        &charlie,
+        "/v1/messages",
+        "/orders/0/superseded_by",
+        successor,
+    );
+    let (_, text) = fleet.run_node_command("messages", &charlie);
+    assert!(
+        text.starts_with("SUPERSEDED, ASK COMMAND") && !text.contains("Hold"),
+        "{text}"
+    );
+    CotClient::connect(&charlie).read_event_with("ORDER NO LONGER APPLIES: Advance");
 }

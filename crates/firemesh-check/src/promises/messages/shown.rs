@@ -88,6 +88,7 @@ impl<'a> Authorship<'a> {
             || match &message.body {
                 MessageBody::Emergency { .. }
                 | MessageBody::Receipt { .. }
+                | MessageBody::Supersession { .. }
                 | MessageBody::Text { .. }
                 | MessageBody::Traffic(_) => true,
                 MessageBody::Cancellation { target, .. } => {

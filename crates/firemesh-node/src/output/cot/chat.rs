@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use firemesh_interop::cot::CotChat;
-use firemesh_types::{MessageBody, MessageId, ReceiptState, Trust};
+use firemesh_types::{MessageBody, MessageId, ReceiptState, ShownMessage, Trust};
 
 use super::source::EventSource;
 use crate::alerts::list_acknowledging_units;
@@ -55,20 +55,9 @@ pub(super) fn format_reply_code(id: MessageId) -> String {
 /// command role also the emergencies and texts of others.
 pub(super) fn list_unanswered_messages(state: &NodeState) -> Vec<MessageId> {
     let (board, own_unit) = (&state.messages, state.own_unit);
-    let superseded_ids =
-        Vec::from_iter(
-            board
-                .iter_orders()
-                .filter_map(|shown| match shown.message.body {
-                    MessageBody::Order { supersedes, .. } => supersedes,
-                    _ => None,
-                }),
-        );
     let is_command = state.has_command_role(own_unit);
-    let mut orders = Vec::from_iter(board.iter_orders().filter(|shown| {
-        matches!(&shown.message.body, MessageBody::Order { addressees, .. } if addressees.contains(own_unit))
-            && !superseded_ids.contains(&shown.message.id)
-    }));
+    let current_orders = iter_own_orders(state).filter(|(_, successor)| successor.is_none());
+    let mut orders = Vec::from_iter(current_orders.map(|(shown, _)| shown));
     orders.sort_by_key(|shown| shown.message.serial);
     let emergencies = board.iter_open_emergencies().filter(|_| is_command);
     (emergencies
@@ -81,6 +70,22 @@ pub(super) fn list_unanswered_messages(state: &NodeState) -> Vec<MessageId> {
     })
     .map(|message| message.id)
     .collect()
+}
+
+/// Returns each order to the own unit, with the order that replaces it.
+fn iter_own_orders(state: &NodeState) -> impl Iterator<Item = (&ShownMessage, Option<MessageId>)> {
+    let board = &state.messages;
+    (board.iter_orders())
+        .filter(|shown| {
+            matches!(&shown.message.body,
+                MessageBody::Order { addressees, .. } if addressees.contains(state.own_unit))
+        })
+        .map(|shown| {
+            (
+                shown,
+                board.find_successor(shown, |unit| state.has_command_role(unit)),
+            )
+        })
 }
 
 fn list_chats(state: &NodeState) -> Vec<CotChat> {
@@ -105,6 +110,16 @@ fn list_chats(state: &NodeState) -> Vec<CotChat> {
                 state.get_callsign(unit)
             );
             chats.push(make_chat(format!("{}-{unit}", message.id), unit, text));
+        }
+    }
+    for (ShownMessage { message, .. }, successor) in iter_own_orders(state) {
+        if successor.is_some_and(|id| state.messages.get_message(id).is_none()) {
+            let text = format!(
+                "ORDER NO LONGER APPLIES: {} [its replacement cannot be delivered; ask command]",
+                message.body.get_text().unwrap_or_default()
+            );
+            let id = format!("{}-superseded", message.id);
+            chats.push(make_chat(id, message.key.unit, text));
         }
     }
     let ids = list_unanswered_messages(state).into_iter();

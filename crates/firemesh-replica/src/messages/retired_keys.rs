@@ -1,0 +1,100 @@
+//! What a node signs in place of a message that it holds under a retired or marked key.
+
+use std::time::Duration;
+
+use firemesh_log::{MessageStamp, SignedMessage};
+use firemesh_types::{MessageBody, MessageId, Trust, mix_pair};
+
+use super::author::Signatory;
+use super::quota::Class;
+use super::store::{Entry, LIFETIME_MS, MessageContext, MessageStore, Origin};
+
+/// The certificate of a stolen device's replacement can arrive this long before the revocation.
+const REVOCATION_DELAY: Duration = Duration::from_secs(5);
+/// After a rotation, the unit's own node signs its orders again within this time.
+const SUCCESSOR_DELAY: Duration = Duration::from_secs(3);
+/// In each such interval, the expected count of witnesses whose backoff has ended grows by the factor e.
+const BACKOFF_INTERVAL: Duration = Duration::from_millis(1500);
+
+/// Returns `None` if `entry` needs nothing from this node now.
+pub(super) fn sign_repeat(
+    store: &MessageStore,
+    signatory: Signatory,
+    entry: &Entry,
+) -> Option<SignedMessage> {
+    let (message, stamp) = (entry.get_message(), entry.signed.get_stamp());
+    let (identity, attachment) = (signatory.identity, entry.signed.get_attachment());
+    match message.body {
+        MessageBody::Emergency { .. } => None,
+        _ if entry.origin == Origin::Own => {
+            SignedMessage::sign(identity, stamp, message.body.clone(), attachment).ok()
+        }
+        MessageBody::Cancellation {
+            target,
+            on_behalf_of,
+        } if is_cancellation_credible(signatory.context, entry) => {
+            let body = MessageBody::Cancellation {
+                target,
+                on_behalf_of: on_behalf_of.or(Some(message.key.unit)),
+            };
+            // The canceller's own repeat has the lower serial, and so precedes this one.
+            let serial = stamp.serial.saturating_add(1);
+            SignedMessage::sign(identity, MessageStamp { serial, ..stamp }, body, attachment).ok()
+        }
+        MessageBody::Order {
+            supersedes: Some(order),
+            ..
+        } if is_supersession_due(store, signatory, entry, order) => {
+            let successor = message.id;
+            let body = MessageBody::Supersession { order, successor };
+            // With the successor's stamp it expires with that, and no repeat displaces another.
+            SignedMessage::sign(identity, stamp, body, Some(&entry.signed)).ok()
+        }
+        _ => None,
+    }
+}
+
+/// No node can tell a thief's cancellation from one that preceded the theft. So an alarm that a revoked
+/// or marked key has ended for another unit returns, unless it is an emergency of an earlier day.
+fn is_cancellation_credible(context: MessageContext, entry: &Entry) -> bool {
+    let Some(alarm) = entry.get_silenced_alarm() else {
+        return true;
+    };
+    let is_past_emergency = alarm.body.is_alarming()
+        && (context.time_ms.zip(alarm.time_ms))
+            .is_some_and(|(now_ms, time_ms)| now_ms.saturating_sub(time_ms) >= LIFETIME_MS);
+    is_past_emergency
+        || entry.trust == Trust::Replaced && context.now - entry.trust_since >= REVOCATION_DELAY
+}
+
+/// Only a command role speaks for an order whose own key is still trusted, so that a thief with a
+/// second device cannot withdraw it.
+fn is_supersession_due(
+    store: &MessageStore,
+    signatory: Signatory,
+    successor: &Entry,
+    order: MessageId,
+) -> bool {
+    let is_command = signatory.has_command_role();
+    let is_attested = store.iter_answers(order, None).any(|answer| {
+        answer.get_class() == Class::Supersession
+            && answer.is_trusted()
+            && (answer.has_command_role || !is_command)
+    });
+    let backoff = match is_command {
+        true => Duration::ZERO,
+        false => compute_backoff(signatory, order),
+    };
+    !is_attested
+        && (store.get_entry(order)).is_some_and(|order| is_command || !order.is_trusted())
+        && signatory.context.now - successor.trust_since >= SUCCESSOR_DELAY + backoff
+}
+
+/// Every node of the fleet may be a witness, and one suffices.
+fn compute_backoff(signatory: Signatory, order: MessageId) -> Duration {
+    let unit_count = signatory.context.directory.get_unit_count().max(1) as u64;
+    let hash = (order.0.iter()).fold(signatory.get_key().unit.0.into(), |hash, byte| {
+        mix_pair(hash, (*byte).into())
+    });
+    BACKOFF_INTERVAL.mul_f64(((hash % unit_count) as f64).ln_1p())
+}
