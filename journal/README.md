@@ -336,6 +336,7 @@ How each was found, its cause, and its fix or why it has none.
 - [`submit` was refused at a relay that kept the mesh's time](submit-refused-at-a-healthy-relay.md)
 - [A unit list lost rows with exit status 0](unit-list-dropped-rows.md)
 - [A withdrawal under a retired key](withdrawal-under-a-retired-key.md)
+- [Orders and zones under a wrong time](messages-under-a-wrong-time.md)
 
 ### Alerts
 

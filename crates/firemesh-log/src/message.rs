@@ -1,7 +1,8 @@
 //! A unit's signed messages. They use its Ed25519 key, so no number of them can harm its log.
 //!
 //! The encoding is a prefix byte, the key's epoch, the content, for a cancellation its whole
-//! emergency or zone, for a supersession its whole successor, and a signature of all of those.
+//! emergency or zone, for a supersession its whole successor, for another message any correction
+//! of its dates, and a signature of all of those.
 
 use std::sync::Arc;
 
@@ -15,12 +16,15 @@ use crate::{Certificate, Identity};
 pub const MAX_MESSAGE_BYTES: usize = 2200;
 /// No record, proof or bundle item starts with this byte.
 const PREFIX: u8 = 0x82;
+/// Tells a correction from an attached message.
+const CORRECTION_PREFIX: u8 = 1;
 
 /// Only signing and verification construct one, so its key is entitled to say it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedMessage {
     message: Message,
     nonce: u64,
+    correction: Correction,
     bytes: Arc<[u8]>,
     target: Option<Box<SignedMessage>>,
 }
@@ -52,6 +56,14 @@ struct Content {
     body: MessageBody,
 }
 
+/// The error of the signer's time. It is outside the id, so that receipts and withdrawals still apply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Correction {
+    revision: u16,
+    /// Is added to the content's time, and to a zone's expiry.
+    offset_ms: i64,
+}
+
 /// Returns whether `bytes` can only be a message, and not a record or a proof.
 pub fn is_message(bytes: &[u8]) -> bool {
     bytes.first() == Some(&PREFIX)
@@ -66,19 +78,27 @@ impl SignedMessage {
         body: MessageBody,
         target: Option<&Self>,
     ) -> Result<Self, MessageRefusal> {
-        let certificate = &identity.certificate;
-        check_body(certificate, &body, target)?;
         let content = Content {
-            unit: certificate.key.unit,
+            unit: identity.certificate.key.unit,
             time_ms: stamp.time_ms,
             serial_offset: stamp.serial.wrapping_sub(stamp.time_ms.unwrap_or(0) as u64),
             nonce: stamp.nonce,
             body,
         };
-        let mut bytes = serialize(&(PREFIX, certificate.key.epoch, &content));
-        bytes.extend_from_slice(target.map_or(&[], |target| &target.bytes));
-        bytes.extend(Domain::Message.sign(&identity.secrets.ed25519, &certificate.digest, &bytes));
-        Ok(Self::new(certificate, content, &bytes, target.cloned()))
+        Self::sign_content(identity, content, Correction::default(), target)
+    }
+
+    /// Returns the message with the same id under a key of its unit, with its dates later by `shift_ms`.
+    pub fn sign_again(&self, identity: &Identity, shift_ms: i64) -> Option<Self> {
+        let (_, _, content) = postcard::from_bytes::<(u8, u16, Content)>(&self.bytes).ok()?;
+        let correction = Correction {
+            revision: (self.correction.revision).checked_add((shift_ms != 0).into())?,
+            offset_ms: self.correction.offset_ms.checked_add(shift_ms)?,
+        };
+        if content.unit != identity.certificate.key.unit || shift_ms != 0 && self.target.is_some() {
+            return None;
+        }
+        Self::sign_content(identity, content, correction, self.get_attachment()).ok()
     }
 
     /// Checks the signatures, the limits and the certified role, but not the trust in the key.
@@ -103,13 +123,25 @@ impl SignedMessage {
         if !Domain::Message.verify_strict(public_key, context, payload, signature) {
             return Err(MessageError::Invalid);
         }
-        let target = match attachment {
-            [] => None,
-            _ => Some(Self::verify(attachment, resolve)?),
+        let (correction, target) = match attachment {
+            [] => (Correction::default(), None),
+            [CORRECTION_PREFIX, rest @ ..] => match postcard::take_from_bytes(rest) {
+                Ok((correction, [])) => (correction, None),
+                _ => return Err(MessageError::Invalid),
+            },
+            _ => (
+                Correction::default(),
+                Some(Self::verify(attachment, resolve)?),
+            ),
         };
         check_body(certificate, &content.body, target.as_ref())
             .map_err(|_| MessageError::Invalid)?;
-        Ok(Self::new(certificate, content, bytes, target))
+        Ok(Self::new(certificate, content, correction, bytes, target))
+    }
+
+    /// Counts the corrections of its dates.
+    pub fn get_revision(&self) -> u16 {
+        self.correction.revision
     }
 
     pub fn get_message(&self) -> &Message {
@@ -133,9 +165,34 @@ impl SignedMessage {
         self.target.as_deref()
     }
 
+    fn sign_content(
+        identity: &Identity,
+        content: Content,
+        correction: Correction,
+        target: Option<&Self>,
+    ) -> Result<Self, MessageRefusal> {
+        let certificate = &identity.certificate;
+        check_body(certificate, &content.body, target)?;
+        let mut bytes = serialize(&(PREFIX, certificate.key.epoch, &content));
+        match target {
+            Some(target) => bytes.extend_from_slice(&target.bytes),
+            None if correction == Correction::default() => {}
+            None => bytes.extend(serialize(&(CORRECTION_PREFIX, correction))),
+        }
+        bytes.extend(Domain::Message.sign(&identity.secrets.ed25519, &certificate.digest, &bytes));
+        Ok(Self::new(
+            certificate,
+            content,
+            correction,
+            &bytes,
+            target.cloned(),
+        ))
+    }
+
     fn new(
         certificate: &Certificate,
-        content: Content,
+        mut content: Content,
+        correction: Correction,
         bytes: &[u8],
         target: Option<Self>,
     ) -> Self {
@@ -144,15 +201,24 @@ impl SignedMessage {
         hasher.update(&serialize(&content));
         // A supersession's successor is only evidence, which no node shows.
         let target = target.filter(|_| matches!(content.body, MessageBody::Cancellation { .. }));
+        let time_ms = (content.time_ms).map(|time_ms| time_ms.saturating_add(correction.offset_ms));
+        let mut serial = (content.serial_offset).wrapping_add(content.time_ms.unwrap_or(0) as u64);
+        if correction.offset_ms > 0 {
+            serial = serial.max(time_ms.unwrap_or(0).max(0) as u64);
+        }
+        if let MessageBody::Zone(zone) = &mut content.body {
+            zone.expiry_ms = zone.expiry_ms.saturating_add(correction.offset_ms);
+        }
         Self {
             message: Message {
                 id: MessageId(truncate_hash(hasher.finalize())),
                 key: certificate.key,
-                time_ms: content.time_ms,
-                serial: (content.serial_offset).wrapping_add(content.time_ms.unwrap_or(0) as u64),
+                time_ms,
+                serial,
                 body: content.body,
             },
             nonce: content.nonce,
+            correction,
             bytes: bytes.into(),
             target: target.map(Box::new),
         }

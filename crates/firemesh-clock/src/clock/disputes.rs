@@ -79,6 +79,27 @@ impl Clock {
                 && (has_stale_frames || disputes.has_left_shared_time)
     }
 
+    /// Returns how far the neighbours' time is ahead of the node's: 0 if they have just confirmed
+    /// that, and `None` if they neither confirm nor outvote it.
+    pub fn find_neighbour_lead_ms(&self, now: Monotonic) -> Option<i64> {
+        let micros = self.base?.offset_micros;
+        if self.disputes.is_outvoted || self.disputes.is_in_minority {
+            let times = (self.neighbours).list_dissenting_micros(
+                now,
+                micros + JUMP_LIMIT_MICROS,
+                |answer| answer.min_micros + JUMP_LIMIT_MICROS < micros,
+            );
+            return times
+                .get(times.len() / 2)
+                .map(|other| (other - micros) / 1000);
+        }
+        let is_confirmed = match self.has_gnss_time() {
+            true => (self.neighbours.agreed_at).is_some_and(|at| now - at < VOTING_PERIOD),
+            false => self.answer.is_some(),
+        };
+        is_confirmed.then_some(0)
+    }
+
     /// Returns whether only answers can tell if the node's time is the neighbours'.
     pub fn has_dissent(&self) -> bool {
         self.disputes.has_dissent || self.disputes.is_outvoted || self.disputes.is_in_minority

@@ -114,6 +114,7 @@ pub(crate) fn verify_message_line(
 }
 
 /// Verifies each message again, and leaves out the repeats of later boots and successor keys.
+/// A correction of a message's dates is no repeat.
 pub(crate) fn read_message_log(
     state_directory: &Path,
     directory: &Directory,
@@ -123,12 +124,14 @@ pub(crate) fn read_message_log(
     visit_log_lines(state_directory, |line| {
         match is_message_line(line).then(|| verify_message_line(line, directory)) {
             Some(Some((true, entry))) => filled.push(entry),
-            Some(Some((_, entry))) if ids.insert(entry.1.id) => shown.push(entry),
+            Some(Some((_, entry))) if ids.insert((entry.1.id, entry.1.time_ms)) => {
+                shown.push(entry)
+            }
             Some(None) => log.invalid_count += 1,
             _ => {}
         }
     })?;
-    filled.retain(|(_, message)| ids.insert(message.id));
+    filled.retain(|(_, message)| ids.insert((message.id, message.time_ms)));
     filled.sort_by_key(|(_, message)| message.time_ms);
     // The shown ones keep the log's order, which no wrong clock changes.
     let mut filled = filled.into_iter().peekable();

@@ -420,9 +420,7 @@ fn order_under_a_disputed_time_does_not_expire_unseen() {
     wait_for_all(&mut mesh, 10, |node| is_shown(node, order));
 }
 
-/// The known issue "An order under a time that is a day behind".
 #[test]
-#[should_panic(expected = "the order has expired unseen")]
 fn order_of_a_lone_node_under_a_past_time_arrives_at_the_heal() {
     let mut mesh = start_mesh();
     mesh.nodes[COMMAND_INDEX].partition = 1;
@@ -545,9 +543,7 @@ fn send_zone(mesh: &mut Mesh, kind: ZoneKind, radius_m: u16) -> MessageId {
     (mesh.send_message(COMMAND_INDEX, MessageBody::Zone(zone.into()))).unwrap()
 }
 
-/// The known issue "A zone under a wrong time".
 #[test]
-#[should_panic(expected = "the zone has expired unseen")]
 fn zone_of_a_lone_node_under_a_past_time_arrives_at_the_heal() {
     let mut mesh = start_mesh();
     let node = &mut mesh.nodes[COMMAND_INDEX];
@@ -559,6 +555,99 @@ fn zone_of_a_lone_node_under_a_past_time_arrives_at_the_heal() {
     (node.partition, node.gnss_error_ms) = (0, 0);
     let is_delivered = mesh.run_until(60, |nodes| is_shown(&nodes[CREW_INDEX], zone));
     assert!(is_delivered, "the zone has expired unseen");
+}
+
+/// Restarts the issuer alone, with these errors of its receiver and its wall clock. Returns a zone
+/// that it sends then, and its true expiry.
+fn send_zone_of_a_lone_node(mesh: &mut Mesh, errors_ms: [i64; 2]) -> (MessageId, i64) {
+    let node = &mut mesh.nodes[COMMAND_INDEX];
+    node.partition = 1;
+    [node.gnss_error_ms, node.wall_clock_error_ms] = errors_ms;
+    restart_with_empty_disk(mesh, COMMAND_INDEX);
+    mesh.run_for(10);
+    let expiry_ms = mesh.get_unix_ms() + 3_600_000;
+    (send_zone(mesh, ZoneKind::DropZone, 100), expiry_ms)
+}
+
+#[track_caller]
+fn wait_for_expiry(mesh: &mut Mesh, zone: MessageId, expiry_ms: i64) {
+    wait_for_all(mesh, 30, |node| {
+        (list_messages(node).get(&zone))
+            .and_then(|shown| shown.message.body.get_zone())
+            .is_some_and(|zone| zone.expiry_ms.abs_diff(expiry_ms) < 2000)
+    });
+}
+
+#[test]
+fn zone_of_a_lone_node_gets_its_true_expiry_whether_or_not_the_receiver_recovers() {
+    for error_ms in [-7_200_000, -600_000, 600_000, 7_200_000] {
+        // No neighbour outvotes a time that is ahead while the wall clock supports it.
+        for (later_error_ms, wall_clock_error_ms) in [(0, error_ms), (error_ms, error_ms.min(0))] {
+            println!("error_ms {error_ms}, later_error_ms {later_error_ms}");
+            let mut mesh = start_mesh();
+            let (zone, expiry_ms) =
+                send_zone_of_a_lone_node(&mut mesh, [error_ms, wall_clock_error_ms]);
+            mesh.nodes[COMMAND_INDEX].gnss_error_ms = later_error_ms;
+            mesh.run_for(30);
+            assert!(is_shown(&mesh.nodes[COMMAND_INDEX], zone));
+            mesh.nodes[COMMAND_INDEX].partition = 0;
+            wait_for_expiry(&mut mesh, zone, expiry_ms);
+        }
+    }
+}
+
+/// The limit of the time "No witness".
+#[test]
+fn zone_of_a_node_whose_clocks_are_both_ahead_ends_late_until_its_receiver_recovers() {
+    let mut mesh = start_mesh();
+    let (zone, expiry_ms) = send_zone_of_a_lone_node(&mut mesh, [600_000; 2]);
+    mesh.nodes[COMMAND_INDEX].partition = 0;
+    mesh.run_for(30);
+    wait_for_expiry(&mut mesh, zone, expiry_ms + 600_000);
+    assert!(mesh.get_status(COMMAND_INDEX).has_peer_time_conflict);
+    mesh.nodes[COMMAND_INDEX].gnss_error_ms = 0;
+    wait_for_expiry(&mut mesh, zone, expiry_ms);
+}
+
+#[test]
+fn correction_of_a_zone_outlasts_restarts_and_a_rotation() {
+    let mut mesh = start_mesh();
+    let (zone, expiry_ms) = send_zone_of_a_lone_node(&mut mesh, [-7_200_000; 2]);
+    mesh.run_for(2);
+    mesh.start_node(COMMAND_INDEX);
+    mesh.nodes[COMMAND_INDEX].partition = 0;
+    wait_for_expiry(&mut mesh, zone, expiry_ms);
+    mesh.run_for(2);
+    let node = &mut mesh.nodes[COMMAND_INDEX];
+    (node.gnss_error_ms, node.wall_clock_error_ms) = (0, 0);
+    mesh.start_node(COMMAND_INDEX);
+    mesh.run_for(20);
+    rotate_key(&mut mesh, COMMAND_INDEX);
+    restart_with_empty_disk(&mut mesh, CREW_INDEX);
+    mesh.run_for(20);
+    wait_for_expiry(&mut mesh, zone, expiry_ms);
+}
+
+#[test]
+fn zone_keeps_its_expiry_through_a_false_jump_of_its_lone_sender() {
+    for is_confirmed in [false, true] {
+        let mut mesh = start_mesh();
+        mesh.nodes[COMMAND_INDEX].partition = u8::from(!is_confirmed);
+        mesh.run_for(5);
+        let expiry_ms = mesh.get_unix_ms() + 3_600_000;
+        let zone = send_zone(&mut mesh, ZoneKind::DropZone, 100);
+        mesh.run_for(5);
+        mesh.nodes[COMMAND_INDEX].partition = 1;
+        for error_ms in [600_000, 0] {
+            mesh.nodes[COMMAND_INDEX].gnss_error_ms = error_ms;
+            mesh.run_for(40);
+        }
+        mesh.nodes[COMMAND_INDEX].partition = 0;
+        wait_for_expiry(&mut mesh, zone, expiry_ms);
+        let events = mesh.nodes[COMMAND_INDEX].feed.iter();
+        let signed = events.filter(|event| matches!(event, FeedEvent::MessageSigned(_)));
+        assert_eq!(signed.count(), if is_confirmed { 1 } else { 3 });
+    }
 }
 
 #[test]

@@ -337,7 +337,7 @@ impl MessageAuthor {
     }
 
     /// The store drops an answer that another already covers.
-    fn add_signed(
+    pub(super) fn add_signed(
         &mut self,
         store: &mut MessageStore,
         signatory: Signatory,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use firemesh_types::{Monotonic, UnixMs};
 use serde::Deserialize;
 
-use super::{MessageStore, Origin};
+use super::{MessageStore, Origin, ProvisionalMessages};
 
 const HEADER: &[u8] = b"FMMS\x01";
 /// Receipts arrive by the hundred, so they share one write. A failed write is repeated as often.
@@ -54,13 +54,18 @@ impl MessageFile {
     }
 }
 
-/// Urgent messages come first, so that damage further on spares them.
-pub(crate) fn encode_messages(store: &MessageStore) -> Vec<u8> {
+/// Urgent messages come first, so that damage further on spares them. The last items are the ids
+/// of the provisional messages, which no reader can verify as a message.
+pub(crate) fn encode_messages(store: &MessageStore, provisional: &ProvisionalMessages) -> Vec<u8> {
     let mut entries = Vec::from_iter(store.iter_entries().chain(store.iter_void_zones()));
     entries.retain(|entry| !entry.get_message().body.is_transient());
     entries.sort_by_key(|entry| entry.get_class());
-    entries.into_iter().fold(HEADER.to_vec(), |file, entry| {
-        let item = (entry.origin, &entry.signed.get_bytes()[..]);
+    let ids = Vec::from_iter(provisional.iter_resumable());
+    (entries
+        .iter()
+        .map(|entry| (entry.origin, &entry.signed.get_bytes()[..])))
+    .chain(ids.iter().map(|id| (Origin::Own, &id.0[..])))
+    .fold(HEADER.to_vec(), |file, item| {
         postcard::to_extend(&item, file).expect("messages serialize to a Vec")
     })
 }

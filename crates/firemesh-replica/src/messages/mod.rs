@@ -2,6 +2,7 @@
 
 mod author;
 mod file;
+mod provisional;
 mod quota;
 mod receipt_carrier;
 mod retired_keys;
@@ -10,4 +11,5 @@ mod store;
 pub use self::author::{MessageAuthor, Signatory};
 pub use self::file::decode_log_entries;
 pub(crate) use self::file::{MessageFile, decode_messages, encode_log_entry, encode_messages};
+pub(crate) use self::provisional::{ProvisionalMessages, TimeEvidence};
 pub use self::store::{MessageChange, MessageContext, MessageStore, Origin};

@@ -26,9 +26,7 @@ pub(super) fn sign_repeat(
     let (identity, attachment) = (signatory.identity, entry.signed.get_attachment());
     match message.body {
         MessageBody::Emergency { .. } => None,
-        _ if entry.origin == Origin::Own => {
-            SignedMessage::sign(identity, stamp, message.body.clone(), attachment).ok()
-        }
+        _ if entry.origin == Origin::Own => entry.signed.sign_again(identity, 0),
         MessageBody::Cancellation {
             target,
             on_behalf_of,

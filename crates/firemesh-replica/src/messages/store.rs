@@ -101,6 +101,12 @@ impl MessageContext<'_> {
         class.get_quota(self.has_command_role(key))
     }
 
+    /// A withdrawn zone ends with the version that its cancellation carries, since other nodes hold no other.
+    fn find_expired_target(&self, entry: &Entry) -> Option<MessageId> {
+        let target = entry.signed.get_attachment()?.get_message();
+        self.is_expired(target).then_some(target.id)
+    }
+
     fn is_expired(&self, message: &Message) -> bool {
         let expiry_ms = match &message.body {
             // Without both times its age is unknown, and it may be stale.
@@ -166,6 +172,15 @@ impl Entry {
             self.is_admissible(),
             self.has_command_role && self.get_class() == Class::Supersession,
             Reverse(self.get_rank()),
+        )
+    }
+
+    /// Orders the encodings of one id. One key can make many valid signatures of one message.
+    fn get_version(&self) -> (KeyId, u16, &[u8]) {
+        (
+            self.get_message().key,
+            self.signed.get_revision(),
+            self.signed.get_bytes(),
         )
     }
 
@@ -255,6 +270,11 @@ impl MessageStore {
             } else {
                 self.publish_entry(id);
             }
+        }
+        let targets =
+            (self.entries.values()).filter_map(|entry| context.find_expired_target(entry));
+        for id in Vec::from_iter(targets) {
+            self.remove_entry(id);
         }
         let expired =
             (self.void_zones).extract_if(.., |_, zone| context.is_expired(zone.get_message()));
@@ -429,14 +449,13 @@ impl MessageStore {
     fn insert_entry(&mut self, context: MessageContext, entry: Entry) -> bool {
         let (group @ (key, class, _), id) = (entry.get_group(), entry.get_message().id);
         let quota = context.get_quota(key, class);
-        // One key can make many valid signatures of one message.
-        let is_superseded = self.entries.get(&id).is_some_and(|held| {
-            (held.get_message().key, held.signed.get_bytes()) >= (key, entry.signed.get_bytes())
-        });
+        let is_superseded =
+            (self.entries.get(&id)).is_some_and(|held| held.get_version() >= entry.get_version());
         if is_superseded
             || self.is_outranked(context, entry.get_message())
             || is_void(&entry)
             || context.is_expired(entry.get_message())
+            || context.find_expired_target(&entry).is_some()
             || self
                 .iter_competitors(&entry)
                 .any(|held| self.covers(held, &entry))

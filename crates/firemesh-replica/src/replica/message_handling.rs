@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use firemesh_clock::{Clock, TimeSource};
+use firemesh_clock::{AgeStep, Clock, TimeSource};
 use firemesh_log::{Identity, MessageError, RunReceipt, SignedMessage};
 use firemesh_sync::records::{HeldRecord, compute_record_id};
-use firemesh_types::{FeedEvent, MessageBody, Monotonic, UnitId};
+use firemesh_types::{FeedEvent, MessageBody, MessageId, Monotonic, UnitId};
 
 use crate::directory::Directory;
 use crate::messages::{
-    MessageAuthor, MessageChange, MessageContext, MessageFile, MessageStore, Origin, Signatory,
-    decode_messages, encode_log_entry, encode_messages,
+    MessageAuthor, MessageChange, MessageContext, MessageFile, MessageStore, Origin,
+    ProvisionalMessages, Signatory, TimeEvidence, decode_messages, encode_log_entry,
+    encode_messages,
 };
 use crate::{Output, RecordError, Replica, StateFile};
 
@@ -20,6 +21,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Messages {
     store: MessageStore,
     author: MessageAuthor,
+    provisional: ProvisionalMessages,
     file: MessageFile,
     next_refresh: Monotonic,
 }
@@ -29,6 +31,7 @@ impl Messages {
         Self {
             store: MessageStore::default(),
             author: MessageAuthor::new(seed),
+            provisional: ProvisionalMessages::default(),
             file: MessageFile::default(),
             next_refresh: Monotonic::default(),
         }
@@ -36,6 +39,13 @@ impl Messages {
 
     pub fn handle_store_result(&mut self, now: Monotonic, is_durable: bool) {
         self.file.handle_reply(now, is_durable);
+    }
+
+    pub fn apply_step(&mut self, now: Monotonic, step: AgeStep) {
+        if self.provisional.iter_resumable().next().is_some() {
+            self.file.schedule_store(now, false);
+        }
+        self.provisional.apply_step(step);
     }
 
     pub fn take_run_receipts(&mut self, now: Monotonic) -> Vec<RunReceipt> {
@@ -72,8 +82,12 @@ impl Replica {
         let signatory = get_signatory(&self.identity, &self.directory, &self.clock, now);
         let messages = &mut self.messages;
         let reply = (messages.author).sign_bodies(&mut messages.store, signatory, bodies);
-        if reply.is_ok() {
+        if let Ok(ids) = &reply {
             if !bodies.iter().all(MessageBody::is_transient) {
+                if self.clock.find_neighbour_lead_ms(now) != Some(0) {
+                    (ids.iter())
+                        .for_each(|id| messages.provisional.add_message(&messages.store, *id));
+                }
                 messages.file.schedule_store(now, true);
             }
             self.publish_messages(now, outputs);
@@ -115,7 +129,11 @@ impl Replica {
         let context = get_signatory(&self.identity, &self.directory, &self.clock, now).context;
         let resolve = |key| self.directory.get_certificate(key);
         for (origin, bytes) in decode_messages(file) {
-            if let Ok(signed) = SignedMessage::verify(bytes, &resolve) {
+            if let Ok(id) = bytes.try_into() {
+                self.messages
+                    .provisional
+                    .add_message(&self.messages.store, MessageId(id));
+            } else if let Ok(signed) = SignedMessage::verify(bytes, &resolve) {
                 self.messages.store.load_message(context, signed, origin);
             }
         }
@@ -128,11 +146,17 @@ impl Replica {
         let Messages {
             store,
             author,
+            provisional,
             file,
             next_refresh,
         } = &mut self.messages;
         if now >= *next_refresh {
             *next_refresh = now + REFRESH_INTERVAL;
+            if let Some(evidence) = get_time_evidence(&self.clock, now)
+                && provisional.correct_dates(store, author, signatory, evidence)
+            {
+                file.schedule_store(now, false);
+            }
             store.refresh_messages(signatory.context);
             author.repeat_retired(store, signatory);
         }
@@ -141,7 +165,7 @@ impl Replica {
         if self.messages.file.take_due_store(now) {
             outputs.push(Output::Store {
                 file: StateFile::Messages,
-                bytes: encode_messages(&self.messages.store),
+                bytes: encode_messages(&self.messages.store, &self.messages.provisional),
             });
         }
     }
@@ -208,6 +232,15 @@ impl Replica {
             }
         }
     }
+}
+
+fn get_time_evidence(clock: &Clock, now: Monotonic) -> Option<TimeEvidence> {
+    let time =
+        (clock.get_time(now)).filter(|_| clock.get_time_source() != TimeSource::WallClock)?;
+    Some(TimeEvidence {
+        own_ms: time.unix_ms,
+        neighbour_lead_ms: clock.find_neighbour_lead_ms(now),
+    })
 }
 
 fn get_signatory<'a>(

@@ -111,6 +111,7 @@ impl Replica {
         let heads = (self.ledger.iter_heads()).map(|head| (head.key.unit, head.signed_slot));
         self.picture.apply_step(step, heads, outputs);
         self.stored_heads.handle_jump();
+        self.messages.apply_step(now, step);
         self.jump_count += 1;
         if step.back_ms > 0 {
             self.ledger.remove_runs(slot + 1);

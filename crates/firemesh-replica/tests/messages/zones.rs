@@ -159,6 +159,7 @@ fn largest_zone_fits_into_its_withdrawal() {
         excluded_keys: vec![LARGEST_KEY; MAX_EXCLUDED_KEY_COUNT],
     };
     let zone = fleet.sign(COMMAND, u64::MAX, MessageBody::Zone(zone.into()));
+    let zone = (zone.sign_again(&fleet.identities[COMMAND], i64::MAX)).unwrap();
     let withdrawal = fleet.cancel(COMMAND, &zone);
     assert!(withdrawal.get_bytes().len() <= MAX_MESSAGE_BYTES);
     assert!(fleet.start_node().merge(&withdrawal));
@@ -292,4 +293,32 @@ fn void_zone_is_reported_until_its_expiry_and_only_if_the_node_has_held_it() {
         matches!(changes[..], [MessageChange::Removed(id)] if id == get_id(&held)),
         "{changes:?}"
     );
+}
+
+#[test]
+fn latest_correction_counts_and_revives_no_withdrawn_zone() {
+    let fleet = Fleet::enroll();
+    let shift_zone = |zone: &SignedMessage, shift_ms| {
+        (zone.sign_again(&fleet.identities[COMMAND], shift_ms)).unwrap()
+    };
+    let first = fleet.sign(COMMAND, 0, create_zone(ZoneKind::SafetyZone, 100));
+    let second = shift_zone(&first, 900_000);
+    let third = shift_zone(&second, -400_000);
+    let zone = third.get_message().body.get_zone().unwrap();
+    assert_eq!(
+        (get_id(&third), zone.expiry_ms),
+        (get_id(&first), NOW_MS + 600_000)
+    );
+    assert_eq!(first.sign_again(&fleet.identities[1], 1), None);
+    for messages in [[&first, &second, &third], [&third, &second, &first]] {
+        let mut node = fleet.start_node();
+        node.merge_slowly(messages);
+        node.assert_shares(&[&third]);
+        let withdrawal = fleet.cancel(1, &first);
+        node.merge(&withdrawal);
+        node.assert_shares(&[&withdrawal]);
+        node.time_ms = Some(NOW_MS + 100_000);
+        node.refresh();
+        node.assert_shares(&[]);
+    }
 }

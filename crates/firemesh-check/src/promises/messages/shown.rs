@@ -18,7 +18,8 @@ const RETIREMENT_MARGIN_MICROS: i64 = SECOND;
 
 /// What the nodes have signed, and what they may sign.
 pub struct Authorship<'a> {
-    messages: BTreeMap<(KeyId, MessageId), &'a Message>,
+    /// A message has a further version for each correction of its dates.
+    messages: BTreeMap<(KeyId, MessageId), Vec<&'a Message>>,
     /// The highest state that each unit has signed for each message.
     receipt_states: BTreeMap<(MessageId, UnitId), ReceiptState>,
     command_units: BTreeSet<UnitId>,
@@ -35,10 +36,12 @@ pub struct ShownMessages {
 impl<'a> Authorship<'a> {
     pub fn new(evidence: &'a Evidence) -> Self {
         let signed = (evidence.summaries.iter()).flat_map(|summary| &summary.signed_messages);
-        let messages =
-            BTreeMap::from_iter(signed.map(|(_, message)| ((message.key, message.id), message)));
-        let mut receipt_states = BTreeMap::new();
-        for signed in messages.values() {
+        let (mut messages, mut receipt_states) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (_, signed) in signed {
+            messages
+                .entry((signed.key, signed.id))
+                .or_default()
+                .push(signed);
             if let MessageBody::Receipt { message, state } = signed.body {
                 let highest = (receipt_states.entry((message, signed.key.unit))).or_insert(state);
                 *highest = state.max(*highest);
@@ -74,7 +77,9 @@ impl<'a> Authorship<'a> {
             _ => true,
         };
         is_exposed(message.key)
-            || self.messages.get(&(message.key, message.id)) == Some(&message) && is_tally_sound()
+            || (self.messages.get(&(message.key, message.id)))
+                .is_some_and(|versions| versions.contains(&message))
+                && is_tally_sound()
     }
 
     /// `cancellable_units` has the unit of each emergency that the node has shown.

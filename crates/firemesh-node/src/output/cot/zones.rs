@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use firemesh_interop::cot::CotDrawing;
-use firemesh_types::{MessageBody, MessageId, Trust, Zone};
+use firemesh_types::{MessageBody, MessageId, Trust, UnixMs, Zone};
 
 use super::source::EventSource;
 use crate::output::read_output_time_ms;
@@ -23,7 +23,8 @@ pub(super) struct ZoneStream {
 struct SentZone {
     /// The trust in its key, or `None` once it is withdrawn or gone.
     trust: Option<Trust>,
-    is_held: bool,
+    /// `None` once the node no longer holds it. Its signer can correct it.
+    expiry_ms: Option<UnixMs>,
     event_type: &'static str,
     sent_at: Instant,
     interval: Duration,
@@ -46,13 +47,14 @@ impl ZoneStream {
         }
         let board = source.handle.get_message_board();
         let [first_interval, max_interval] = REPEAT_INTERVALS;
-        (self.sent_zones).retain(|_, sent| sent.is_held || sent.interval < max_interval);
+        (self.sent_zones)
+            .retain(|_, sent| sent.expiry_ms.is_some() || sent.interval < max_interval);
         let void_zones = board.get_void_zones();
         let zones = (board.iter_zones()).map(|(shown, zone)| (shown.message.id, zone));
         for (id, zone) in zones.chain(void_zones.iter().map(|(id, zone)| (*id, &**zone))) {
             (self.sent_zones.entry(id)).or_insert(SentZone {
                 trust: None,
-                is_held: false,
+                expiry_ms: None,
                 event_type: CotDrawing::get_event_type(&zone.shape),
                 sent_at: Instant::now(),
                 interval: first_interval,
@@ -61,16 +63,19 @@ impl ZoneStream {
         for (&id, sent) in &mut self.sent_zones {
             let shown = board.get_message(id);
             let in_effect = shown.filter(|_| board.get_cancellation(id).is_none());
-            let is_held = shown.is_some() || void_zones.contains_key(&id);
-            let state = (in_effect.map(|shown| shown.trust), is_held);
-            sent.interval = match state != (sent.trust, sent.is_held) {
+            let held = (board.get_zone(id)).or(void_zones.get(&id).map(|zone| &**zone));
+            let state = (
+                in_effect.map(|shown| shown.trust),
+                held.map(|zone| zone.expiry_ms),
+            );
+            sent.interval = match state != (sent.trust, sent.expiry_ms) {
                 true => first_interval,
                 false if sent.sent_at.elapsed() >= sent.interval => {
                     (2 * sent.interval).clamp(first_interval, max_interval)
                 }
                 false => continue,
             };
-            ((sent.trust, sent.is_held), sent.sent_at) = (state, Instant::now());
+            ((sent.trust, sent.expiry_ms), sent.sent_at) = (state, Instant::now());
             self.due_ids.push_back(id);
         }
     }
