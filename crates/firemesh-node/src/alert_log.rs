@@ -17,6 +17,8 @@ struct Line {
     version: u8,
     #[serde(flatten)]
     transition: AlertTransition,
+    /// Random, and the same for all lines of one process. Versions up to 0.4.0 wrote none.
+    boot_id: Option<u32>,
 }
 
 const VERSION: u8 = 1;
@@ -30,8 +32,12 @@ pub(crate) fn start_alert_log(alerts: &AlertEvaluator, archive: Arc<Archive>) ->
     let mut overflow_warning = ThrottledWarning::default();
     let dropped_entries = Arc::new(Mutex::new(LostEntries::default()));
     let unrecorded_entries = Arc::clone(&dropped_entries);
+    let boot_id = getrandom::u32()?;
     alerts.subscribe(move |transition| {
-        if sender.try_send(encode_alert_line(transition)).is_err() {
+        if sender
+            .try_send(encode_alert_line(transition, boot_id))
+            .is_err()
+        {
             let mut entries = dropped_entries
                 .lock()
                 .unwrap_or_else(PoisonError::into_inner);
@@ -67,57 +73,64 @@ pub fn read_alert_log(
     is_selected: impl Fn(&AlertTransition) -> bool,
 ) -> io::Result<(Vec<AlertTransition>, usize)> {
     let mut transitions = Vec::new();
-    let unreadable_count = visit_transitions(state_directory, |transition| {
+    let unreadable_count = visit_lines(state_directory, |Line { transition, .. }| {
         transitions.extend(Some(transition).filter(&is_selected));
     })?;
     Ok((transitions, unreadable_count))
 }
 
-/// Returns the alerts that some boot raised and did not clear, or cleared within `margin_ms` of the
-/// log's last transition.
+/// Returns the alerts that some boot raised and did not clear, or cleared without logging that it
+/// still ran `margin_ms` later.
 pub(crate) fn read_uncleared_alerts(
     state_directory: &Path,
     margin_ms: u64,
 ) -> io::Result<Vec<Alert>> {
-    let (mut transitions, mut last_time_ms) = (BTreeMap::new(), None);
-    visit_transitions(state_directory, |transition| {
-        last_time_ms = transition.time_ms.or(last_time_ms);
-        let key = (transition.alert.kind, transition.alert.unit_ids.clone());
-        transitions.insert(key, transition);
+    let (mut lines, mut last_times_ms) = (BTreeMap::new(), BTreeMap::new());
+    visit_lines(state_directory, |line| {
+        last_times_ms.extend(line.boot_id.zip(line.transition.time_ms));
+        let alert = &line.transition.alert;
+        lines.insert((alert.kind, alert.unit_ids.clone()), line);
     })?;
-    transitions.retain(|_, transition| {
-        transition.change == AlertChange::Raised
-            || (transition.time_ms.zip(last_time_ms))
-                .is_none_or(|(time_ms, last_ms)| time_ms.abs_diff(last_ms) <= margin_ms)
-    });
+    lines.retain(
+        |_,
+         Line {
+             transition,
+             boot_id,
+             ..
+         }| {
+            let last_time_ms = boot_id.and_then(|id| last_times_ms.get(&id));
+            transition.change == AlertChange::Raised
+                || (transition.time_ms.zip(last_time_ms))
+                    .is_none_or(|(time_ms, last_ms)| time_ms.abs_diff(*last_ms) <= margin_ms)
+        },
+    );
     Ok(Vec::from_iter(
-        transitions.into_values().map(|transition| transition.alert),
+        lines.into_values().map(|line| line.transition.alert),
     ))
 }
 
 /// Visits the oldest first. Returns the count of unreadable lines.
-fn visit_transitions(
-    state_directory: &Path,
-    mut visit: impl FnMut(AlertTransition),
-) -> io::Result<usize> {
+fn visit_lines(state_directory: &Path, mut visit: impl FnMut(Line)) -> io::Result<usize> {
     let mut unreadable_count = 0;
     visit_log_lines(state_directory, |line| {
         match (!is_message_line(line)).then(|| serde_json::from_slice(line)) {
             None => {}
-            Some(Ok(Line {
-                version: VERSION,
-                transition,
-            })) => visit(transition),
+            Some(Ok(
+                line @ Line {
+                    version: VERSION, ..
+                },
+            )) => visit(line),
             Some(_) => unreadable_count += 1,
         }
     })?;
     Ok(unreadable_count)
 }
 
-fn encode_alert_line(transition: &AlertTransition) -> Vec<u8> {
+fn encode_alert_line(transition: &AlertTransition, boot_id: u32) -> Vec<u8> {
     let line = Line {
         version: VERSION,
         transition: transition.clone(),
+        boot_id: Some(boot_id),
     };
     let mut bytes = serde_json::to_vec(&line).expect("a transition serializes to a Vec");
     bytes.push(b'\n');
@@ -132,32 +145,46 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "the third boot does not cancel the first alert")]
-    fn cancellation_outlasts_two_quick_kills() {
-        // The first boot is killed as one alert ends, and the second as it raises another.
-        let lines = [
+    /// The alert of unit 1 ends, and one of unit 2 is raised 30 s later. Returns the ids to cancel.
+    fn list_uncleared_ids(boot_ids: [Option<u32>; 3]) -> Vec<String> {
+        let changes = [
             (0, "raised", 1),
             (60_000, "cleared", 1),
             (90_000, "raised", 2),
-        ]
-        .map(|(time_ms, change, unit)| {
+        ];
+        let lines = iter::zip(changes, boot_ids).map(|((time_ms, change, unit), boot_id)| {
             let alert = json!({
                 "id": format!("overdue-{unit}"), "kind": "overdue", "unit_ids": [unit],
                 "callsigns": [], "is_clearing": false, "trust": "trusted",
                 "is_from_before_restart": false,
             });
-            let line = json!({"version": 1, "time_ms": time_ms, "change": change, "alert": alert});
+            let mut line =
+                json!({"version": 1, "time_ms": time_ms, "change": change, "alert": alert});
+            if let Some(boot_id) = boot_id {
+                line["boot_id"] = boot_id.into();
+            }
             format!("{line}\n")
         });
         let directory = tempfile::tempdir().unwrap();
-        fs::write(directory.path().join("archive-1-alerts"), lines.concat()).unwrap();
+        fs::write(
+            directory.path().join("archive-1-alerts"),
+            String::from_iter(lines),
+        )
+        .unwrap();
         let alerts = read_uncleared_alerts(directory.path(), 5000).unwrap();
-        let is_listed = |id| alerts.iter().any(|alert| alert.id == id);
-        assert!(is_listed("overdue-2"));
-        assert!(
-            is_listed("overdue-1"),
-            "the third boot does not cancel the first alert"
-        );
+        Vec::from_iter(alerts.into_iter().map(|alert| alert.id))
+    }
+
+    #[test]
+    fn cancellation_outlasts_two_quick_kills() {
+        // The first boot is killed as one alert ends, and the second as it raises another.
+        for boot_ids in [[1, 1, 2].map(Some), [None; 3]] {
+            assert_eq!(list_uncleared_ids(boot_ids), ["overdue-1", "overdue-2"]);
+        }
+    }
+
+    #[test]
+    fn cancellation_is_not_repeated_if_its_boot_kept_running() {
+        assert_eq!(list_uncleared_ids([Some(1); 3]), ["overdue-2"]);
     }
 }
