@@ -16,3 +16,17 @@ about 2 m of WGS 84. It is now read, through gpsd and as DTM's code NAR. The sam
 **Through gpsd** the query now goes as `?DEVICE` with `hexdata`, once gpsd names the driver; before that it is refused. The answer precedes the third fix, from which positions count.
 Test: `test_receiver_behind_gpsd_is_asked_for_its_datum`. A receiver that answers nothing sends the same bytes as one on WGS 84 until its first DTM. Waiting 30 s for that would
 leave every receiver without DTM, which is most, without a position for 30 s after each start, so it stays a known issue.
+
+## The first declaration
+
+NMEA 0183 recommends a DTM before every position on another datum (quoted in Simrad's Argus manual). Such a receiver yields no wrong position, wherever the link opens
+(`conforming_receiver_yields_no_unconverted_position_wherever_the_link_opens`). For one that also ignores the query, the datum cannot be known before its first DTM.
+
+| Option | Verdict |
+| --- | --- |
+| Wait 30 s at a device's first start | Every ordinary receiver would be silent for that time, after each lost disk too. |
+| Flag every position without a declaration | Most receivers never declare one, so most units would be flagged for good. |
+| Withdraw the last position at the declaration | For a search, a position that is 80 m off is better than none. |
+| **Sign a text to command with the times of those positions** | Chosen. It reaches every node's history beside them, and tells someone to set the receiver. |
+
+Test: `positions_from_before_a_late_declaration_are_reported_to_command_and_in_the_history`. The expected failure stays, because those positions are still signed.

@@ -1458,6 +1458,23 @@ fn receivers_whose_epochs_alternate_give_no_fix_and_a_fast_or_stray_one_keeps_it
     }
 }
 
+/// NMEA 0183 has a receiver on another datum send DTM before each position.
+#[test]
+fn conforming_receiver_yields_no_unconverted_position_wherever_the_link_opens() {
+    let bodies = [NAD27_DTM, GGA, RMC];
+    for skipped_count in 0..bodies.len() {
+        let mut decoder = NmeaDecoder::default();
+        let sentences =
+            (0..9).flat_map(|second| bodies.map(|body| retime_sentence(body, second * 1000)));
+        let epochs =
+            (sentences.skip(skipped_count)).flat_map(|body| decode_sentence(&mut decoder, &body));
+        let mut latitudes_deg =
+            Vec::from_iter(epochs.filter_map(|epoch| Some(epoch.epoch.fix?.latitude_deg)));
+        latitudes_deg.dedup();
+        assert_eq!(latitudes_deg.len(), 1, "{skipped_count} sentences skipped");
+    }
+}
+
 /// Known issue: "A datum that is not yet declared".
 #[test]
 #[should_panic(expected = "a NAD27 position counted as WGS 84")]

@@ -69,6 +69,7 @@ impl GpsdSource {
         let mut decoder = lock_mutex(&self.decoder);
         let epochs = decode_line(&mut decoder);
         lock_mutex(&self.sink).send_epochs(epochs);
+        lock_mutex(&self.sink).observe_datum(decoder.expects_other_datum());
         lock_mutex(&self.datum_flag).set_value(decoder.expects_other_datum());
         if let Some(problem) = decoder.take_warning() {
             health.record_problem(problem);

@@ -2,6 +2,7 @@
 
 mod autopilot;
 mod datum_flag;
+mod datum_notice;
 mod fixed;
 mod flight_duty;
 mod flushing_reader;

@@ -37,6 +37,7 @@ pub(super) fn start_receiver(
         read_sentences(reader, |sentence| {
             let mut decoder = decoder.borrow_mut();
             lock_mutex(&sink).send_epochs(decoder.decode_line(sentence));
+            lock_mutex(&sink).observe_datum(decoder.expects_other_datum());
             datum_flag.set_value(decoder.expects_other_datum());
             if let Some(problem) = decoder.describe_refusal() {
                 link.health.record_problem(problem);

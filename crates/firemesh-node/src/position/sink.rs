@@ -7,6 +7,7 @@ use firemesh_interop::ReceiverEpoch;
 use firemesh_interop::time::{EARLIEST_LIVE_TIME_MS, correct_week_rollover, format_time};
 use firemesh_types::{Fix, Monotonic, UnixMs};
 
+use super::datum_notice::DatumNotice;
 use super::{OwnPosition, PositionSource};
 use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
 use crate::handle::{Command, NodeHandle};
@@ -45,6 +46,7 @@ pub(crate) struct EpochSink {
     last_epoch_ms: UnixMs,
     /// When the next epoch is overdue, and no longer waits for a missing message.
     pub(super) epoch_deadline: Option<Instant>,
+    datum_notice: DatumNotice,
     warning: ThrottledWarning,
 }
 
@@ -58,6 +60,7 @@ impl EpochSink {
             last_epoch_at: Instant::now(),
             last_epoch_ms: 0,
             epoch_deadline: None,
+            datum_notice: DatumNotice::default(),
             warning: ThrottledWarning::default(),
         }
     }
@@ -73,6 +76,13 @@ impl EpochSink {
             Duration::ZERO
         } else {
             delay
+        }
+    }
+
+    /// Takes what the decoder knows after each line.
+    pub(super) fn observe_datum(&mut self, is_other_datum: bool) {
+        if is_other_datum {
+            self.datum_notice.send_once(&self.handle);
         }
     }
 
@@ -121,6 +131,7 @@ impl EpochSink {
             if let Some(fix) = epoch.fix {
                 let delay = self.compute_delay(read_at, epoch.time_ms);
                 self.own_position.set_fix(read_at, delay, fix);
+                self.datum_notice.observe_fix(epoch.time_ms);
                 newest_fix = Fix::quantize(epoch.time_ms, &fix).map(|fix| (read_at, fix));
             }
             has_fix = Some(epoch.fix.is_some());

@@ -66,4 +66,33 @@ fn receiver_is_asked_for_its_datum_before_its_first_position() {
     });
     let alpha = fleet.start_configured_node("units/0000-alpha", &config);
     assert_eq!(alpha.wait_until_live("Alpha").longitude_deg, -121.301);
+    assert_eq!(
+        alpha.get_json("/v1/messages")["texts"],
+        serde_json::json!([])
+    );
+}
+
+#[test]
+fn positions_from_before_a_late_declaration_are_reported_to_command_and_in_the_history() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(4.0));
+    let alpha = fleet.start_node("units/0000-alpha", &receiver);
+    let other_receiver = Receiver::start_stationary(6.0);
+    let charlie = fleet.start_node("units/0002-charlie", &other_receiver);
+    assert_eq!(charlie.wait_until_live("Alpha").longitude_deg, -121.3);
+    declare_datum(&receiver, NAD27_DTM);
+    wait_until("the position is corrected", STARTUP_TIMEOUT, || {
+        (charlie.wait_until_live("Alpha").longitude_deg == -121.301).then_some(())
+    });
+    wait_until("the text is in the history", STARTUP_TIMEOUT, || {
+        let (_, text) =
+            fleet.try_command("history --messages --config units/0002-charlie/node.toml");
+        text.contains("datum other than WGS 84").then_some(())
+    });
+    assert_eq!(
+        alpha.get_json("/v1/messages")["texts"]
+            .as_array()
+            .unwrap()
+            .len(),
+        1
+    );
 }

@@ -1,0 +1,53 @@
+//! Tells command which positions were taken for WGS 84 before the receiver declared another datum.
+//! Signed positions cannot be changed, and the text enters the history beside them.
+
+use std::thread;
+
+use firemesh_interop::time::format_time;
+use firemesh_types::{MessageBody, UnixMs};
+
+use crate::handle::NodeHandle;
+use crate::warning::ThrottledWarning;
+
+#[derive(Default)]
+pub(super) struct DatumNotice {
+    /// The times of the first and the last fix.
+    fix_times_ms: Option<[UnixMs; 2]>,
+    /// A boot sends one text at most, so that a receiver cannot use up the crew's quota.
+    has_seen_other_datum: bool,
+}
+
+impl DatumNotice {
+    pub fn observe_fix(&mut self, time_ms: UnixMs) {
+        self.fix_times_ms.get_or_insert([time_ms; 2])[1] = time_ms;
+    }
+
+    /// Call it while the receiver is on another datum than WGS 84.
+    pub fn send_once(&mut self, node: &NodeHandle) {
+        if std::mem::replace(&mut self.has_seen_other_datum, true) {
+            return;
+        }
+        let Some([first, last]) = self.fix_times_ms.map(|times| times.map(format_time)) else {
+            return;
+        };
+        let text = format!(
+            "This unit's positions from {first} to {last} may be off by 100 m or more: its \
+             receiver then declared a datum other than WGS 84."
+        );
+        let node = node.clone();
+        let print_failure = |cause: &dyn std::fmt::Display| {
+            ThrottledWarning::default().print(format_args!("cannot report the datum: {cause}"));
+        };
+        // The reply waits for the disk, which must not delay the positions.
+        let sender = thread::Builder::new()
+            .name("datum-notice".into())
+            .spawn(move || {
+                if let Err(refusal) = node.send_messages(vec![MessageBody::Text { text }]) {
+                    print_failure(&refusal);
+                }
+            });
+        if let Err(error) = sender {
+            print_failure(&error);
+        }
+    }
+}
