@@ -19,8 +19,9 @@ leave every receiver without DTM, which is most, without a position for 30 s aft
 
 ## The first declaration
 
-NMEA 0183 recommends a DTM before every position on another datum (quoted in Simrad's Argus manual). Such a receiver yields no wrong position, wherever the link opens
-(`conforming_receiver_yields_no_unconverted_position_wherever_the_link_opens`). For one that also ignores the query, the datum cannot be known before its first DTM.
+NMEA 0183 recommends a DTM before every position on another datum (quoted in Simrad's Argus manual). Such a receiver is converted from its first whole epoch
+(`conforming_receiver_is_converted_from_its_first_whole_epoch`). That test first required it of an epoch that the link's opening has cut, too. It failed, and dropping that epoch would lose [a single fix after a start](single-fix-after-a-start.md).
+For one that also ignores the query, the datum cannot be known before its first DTM.
 
 | Option | Verdict |
 | --- | --- |

@@ -1460,7 +1460,7 @@ fn receivers_whose_epochs_alternate_give_no_fix_and_a_fast_or_stray_one_keeps_it
 
 /// NMEA 0183 has a receiver on another datum send DTM before each position.
 #[test]
-fn conforming_receiver_yields_no_unconverted_position_wherever_the_link_opens() {
+fn conforming_receiver_is_converted_from_its_first_whole_epoch() {
     let bodies = [NAD27_DTM, GGA, RMC];
     for skipped_count in 0..bodies.len() {
         let mut decoder = NmeaDecoder::default();
@@ -1468,10 +1468,16 @@ fn conforming_receiver_yields_no_unconverted_position_wherever_the_link_opens() 
             (0..9).flat_map(|second| bodies.map(|body| retime_sentence(body, second * 1000)));
         let epochs =
             (sentences.skip(skipped_count)).flat_map(|body| decode_sentence(&mut decoder, &body));
-        let mut latitudes_deg =
+        let latitudes_deg =
             Vec::from_iter(epochs.filter_map(|epoch| Some(epoch.epoch.fix?.latitude_deg)));
-        latitudes_deg.dedup();
-        assert_eq!(latitudes_deg.len(), 1, "{skipped_count} sentences skipped");
+        let unconverted = latitudes_deg
+            .iter()
+            .filter(|latitude_deg| **latitude_deg != latitudes_deg[7]);
+        assert_eq!(
+            unconverted.count(),
+            skipped_count.min(1),
+            "{skipped_count} sentences skipped"
+        );
     }
 }
 
