@@ -110,9 +110,9 @@ Some tests stop at an earlier step there, so the cases and commands are the evid
 | Settings that cannot work, and replugging | `test_each_network_fault_is_named_and_the_radio_works_after_it`, `test_settings_that_cannot_work_are_named`, `test_only_interface_is_used_again_under_another_name`, `test_group_that_another_program_has_joined_is_not_received`, `status_names_a_wrong_system_id_and_an_output_that_cannot_be_opened` | Ran |
 | A large perimeter on lossy UDP, parked drones | `lost_shapes_of_a_perimeter_are_sent_again_within_seconds`, `parked_drone_is_reported_only_to_an_autopilot_in_flight` | Ran |
 | The map: three hidden escalations, the old proof, the card after a rotation, a danger behind a card, the roll call's order, no fix, moving rows, search | Ten in `alerts.test.js`, three in `row-movement.test.js`, "search finds the display's own words" | Ran in Chromium |
-| report.html | `the_page_says_when_it_cuts_latencies`, `without_a_flood_the_promise_is_not_tested_and_can_still_be_broken` | Not shown: they call the library |
+| report.html | `the_page_says_when_it_cuts_latencies`, `without_a_flood_the_promise_is_not_tested_and_can_still_be_broken` | Both fail with their fixes removed |
 | Unit lists | `every_faulty_row_is_reported_at_once`, `list_that_has_grown_enrols_its_new_rows_and_readmits_no_unit`, `drones_are_not_issued_the_position_source_of_crews` | Ran |
-| Revoked units in the status's ages | `revoked_units_do_not_count_in_the_ages_of_the_status` | Not shown: it calls the library |
+| Revoked units in the status's ages | `revoked_units_do_not_count_in_the_ages_of_the_status` | Fails with its fix removed |
 | Sizes | Two in `field/memory.rs` (209 and 127 MiB before), `file_of_many_small_items_is_read_within_a_memory_limit`, `list_of_the_largest_size_is_read_within_a_processor_limit`, `gpx_is_well_formed_with_characters_that_xml_forbids` | Ran |
 
 **Found and fixed:** 64 slow clients of both kinds took a node with 5,000 units to 65 MiB. [It is now 60](memory-with-5000-units.md#both-kinds-of-client-at-once).

@@ -83,7 +83,9 @@ Peak resident memory in eleven runs of the test build, with 5,000 units that are
 | 16 CoT | 53 to 55 |
 | 48 HTTP and 16 CoT | 58 to 59, and once 62 |
 
-CI leaves out the last row, whose spread is as large as its margin.
+CI left out the last row, whose spread was as large as its margin. A later profile showed 2.4 MB in four lists of outputs, which kept the capacity that a start with 5,000 units needs.
+They now shrink. In nine runs each, three at a time on three cores with `MALLOC_ARENA_MAX=128` as on a large host, that row went from 57 to 60 MiB to 54 to 57, and CI runs it.
+The rest of the heap's 35 MB is spread out: the certificates have 5.6, and nothing else over 1.6.
 
 These units are silent. Running ones add up to 7 MB of tables, their tracks and the protocol's state, which was not measured, so
 both kinds of client beside a large running fleet can still pass 64 MiB.

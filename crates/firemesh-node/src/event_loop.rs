@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use firemesh_log::Record;
-use firemesh_proto::{Input, Output, Protocol, StateFile};
+use firemesh_proto::{Input, MAX_IDLE_OUTPUT_CAPACITY, Output, Protocol, StateFile};
 use firemesh_types::{
     BackhaulEvent, FeedEvent, LinkId, MessageBody, MessageId, MessageRefusal, Monotonic,
 };
@@ -76,6 +76,8 @@ impl EventLoop {
         if is_status_due {
             self.next_status = now + STATUS_INTERVAL;
             self.publish_status(now);
+            self.outputs.shrink_to(MAX_IDLE_OUTPUT_CAPACITY);
+            self.feed.shrink_to(MAX_IDLE_OUTPUT_CAPACITY);
             if let Some(body) = self.handle.read_state(find_return_to_duty) {
                 self.handle_input(Input::Messages(&[body]));
                 self.dispatch_outputs();

@@ -10,7 +10,7 @@ use firemesh_sync::records::{compute_proof_id, compute_record_id};
 use firemesh_types::{FeedEvent, KeyId, LinkId, Monotonic, ProtocolStatus, UnitId, UnixMs};
 
 use crate::tasks::offset_heads::update_head_offsets;
-use crate::{Boot, Input, Output};
+use crate::{Boot, Input, MAX_IDLE_OUTPUT_CAPACITY, Output};
 
 pub fn start_context(boot: &Boot) -> NodeState {
     let replica_boot = ReplicaBoot {
@@ -95,6 +95,7 @@ pub fn drain_outputs(context: &mut NodeState, outputs: &mut Vec<Output>) {
         ReplicaOutput::Feed(event) => Output::Feed(event),
         ReplicaOutput::MessageReply(reply) => Output::MessageReply(reply),
     }));
+    context.outputs.shrink_to(MAX_IDLE_OUTPUT_CAPACITY);
     outputs.extend(context.link.drain_outputs().map(|output| match output {
         LinkOutput::Transmit { frame, frame_type } => Output::Transmit {
             link: LinkId::PRIMARY,

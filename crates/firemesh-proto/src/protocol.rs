@@ -14,6 +14,9 @@ use firemesh_types::{
 
 pub use firemesh_replica::{StateFile, StoredState};
 
+/// A start emits outputs for every unit at once. A list of outputs then shrinks to this.
+pub const MAX_IDLE_OUTPUT_CAPACITY: usize = 512;
+
 /// A node without I/O. The driver hands over every input that is ready, then calls `poll` once.
 pub trait Protocol: Send {
     fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>);

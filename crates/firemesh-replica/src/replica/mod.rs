@@ -173,7 +173,7 @@ impl Replica {
 
     /// Call it before each input and poll.
     pub fn flush_outputs(&mut self, outputs: &mut Vec<Output>) {
-        outputs.append(&mut self.deferred_outputs);
+        outputs.extend(std::mem::take(&mut self.deferred_outputs));
     }
 
     /// Returns all hop keys if the node may have a new one since the last call, and otherwise none.

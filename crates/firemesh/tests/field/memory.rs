@@ -129,7 +129,6 @@ fn node_with_5000_heard_units_and_the_most_slow_clients_stays_within_the_limit()
 }
 
 #[test]
-#[ignore = "the peak varies with scheduling by about its margin (journal/memory-with-5000-units.md)"]
 fn node_with_5000_heard_units_and_64_slow_clients_of_both_kinds_stays_within_the_limit() {
     check_memory_with_slow_clients(&[(48, 16)]);
 }
