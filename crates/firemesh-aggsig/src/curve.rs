@@ -272,6 +272,15 @@ impl G2Affine {
             .ok_or(Error::InvalidEncoding)
     }
 
+    /// Returns the coefficients of the Miller loop's lines, in its order. The point must not be the identity.
+    #[cfg(target_arch = "x86_64")]
+    pub fn compute_lines(&self) -> Vec<blst_fp6> {
+        let mut lines = vec![blst_fp6::default(); 68];
+        // SAFETY: blst writes exactly 68 lines, and the other pointer refers to a live point.
+        unsafe { blst_precompute_lines(lines.as_mut_ptr(), &self.0) };
+        lines
+    }
+
     pub fn negate_if(&mut self, condition: bool) {
         let y = &raw mut self.0.y;
         // SAFETY: the pointer refers to a live field element.
@@ -279,19 +288,15 @@ impl G2Affine {
     }
 }
 
-/// An element of the pairing's target group.
+/// An element of the field of degree 12. A pairing's value is in its subgroup of the curve's order.
 #[derive(Clone, Copy, PartialEq)]
-pub struct Gt(blst_fp12);
+pub struct Gt(pub blst_fp12);
 
 impl Gt {
     /// Returns the product of the pairings, with one Miller loop and one final exponentiation.
+    /// No point may be the identity.
     pub fn multiply_pairings(pairs: &[(G1Affine, G2Affine)]) -> Self {
-        // A pairing with the identity is 1, and blst's shared Miller loop does not accept one.
-        let (g1_points, g2_points): (Vec<G1Affine>, Vec<G2Affine>) = pairs
-            .iter()
-            .filter(|(p, q)| !p.is_identity() && !q.is_identity())
-            .copied()
-            .unzip();
+        let (g1_points, g2_points): (Vec<G1Affine>, Vec<G2Affine>) = pairs.iter().copied().unzip();
         let mut product = blst_fp12::default();
         // SAFETY: both arrays hold `g1_points.len()` points. With none, `product` stays 1.
         unsafe {
@@ -309,10 +314,36 @@ impl Gt {
         self.0 == blst_fp12::default()
     }
 
-    pub fn divide(self, mut divisor: Self) -> Self {
-        // SAFETY: the pointer refers to a live element. In this group the conjugate is the inverse.
-        unsafe { blst_fp12_conjugate(&mut divisor.0) };
-        Self(self.0 * divisor.0)
+    /// In the subgroup of the pairings' values, this is the inverse.
+    pub fn conjugate(mut self) -> Self {
+        // SAFETY: the pointer refers to a live element.
+        unsafe { blst_fp12_conjugate(&mut self.0) };
+        self
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    pub fn invert(mut self) -> Self {
+        let element = &raw mut self.0;
+        // SAFETY: the pointer refers to a live element.
+        unsafe { blst_fp12_inverse(element, element) };
+        self
+    }
+
+    /// Raises the element to the power `p^POWER`.
+    #[cfg(target_arch = "x86_64")]
+    pub fn apply_frobenius<const POWER: usize>(mut self) -> Self {
+        const { assert!(matches!(POWER, 1..=3)) };
+        let element = &raw mut self.0;
+        // SAFETY: the pointer refers to a live element, and blst has constants for these powers.
+        unsafe { blst_fp12_frobenius_map(element, element, POWER) };
+        self
+    }
+}
+
+impl Mul for Gt {
+    type Output = Self;
+    fn mul(self, other: Self) -> Self {
+        Self(self.0 * other.0)
     }
 }
 

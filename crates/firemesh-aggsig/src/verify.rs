@@ -1,5 +1,6 @@
 //! Batch verification: one weighted pairing check, and bisection when it fails.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use crate::curve::{G1, G1Affine, G2, G2Affine, Gt};
@@ -78,9 +79,7 @@ fn build_equations(
     let mut weights = generate_weights(incident_id, claims, weight_seed);
     let mut equations = Vec::with_capacity(decoded.len());
     for group in decoded.chunk_by(|a, b| claims[a.0].slot == claims[b.0].slot) {
-        let period = Period::new(incident_id, claims[group[0].0].slot)
-            .0
-            .to_affine();
+        let period = get_period(incident_id, claims[group[0].0].slot);
         let values = key_sums.by_ref().zip(&mut weights);
         for (&(claim_index, signature), (key_sum, weight)) in group.iter().zip(values) {
             // The signature is not the identity, so it cannot match a key sum that is.
@@ -96,6 +95,23 @@ fn build_equations(
         }
     }
     equations
+}
+
+/// A node checks each slot's bundles in several calls, and the hash costs a sixth of a pairing check.
+fn get_period(incident_id: &[u8; 16], slot: u64) -> G1Affine {
+    type Entry = Option<([u8; 16], u64, G1Affine)>;
+    const ENTRY_COUNT: usize = 8;
+    thread_local! {
+        static PERIODS: RefCell<[Entry; ENTRY_COUNT]> = const { RefCell::new([None; ENTRY_COUNT]) };
+    }
+    PERIODS.with_borrow_mut(|periods| {
+        let entry = &mut periods[slot as usize % ENTRY_COUNT];
+        entry.take_if(|(held_id, held_slot, _)| (&*held_id, *held_slot) != (incident_id, slot));
+        let compute_period = || Period::new(incident_id, slot).0.to_affine();
+        entry
+            .get_or_insert_with(|| (*incident_id, slot, compute_period()))
+            .2
+    })
 }
 
 /// Tests that the claim has members, and that no point occurs twice among their X and Y.
@@ -208,7 +224,7 @@ fn mark_valid_claims(equations: &[Equation], residual: Gt, verdicts: &mut [bool]
         let (left, right) = equations.split_at(equations.len() / 2);
         let left_residual = compute_residual(left);
         mark_valid_claims(left, left_residual, verdicts);
-        mark_valid_claims(right, residual.divide(left_residual), verdicts);
+        mark_valid_claims(right, residual * left_residual.conjugate(), verdicts);
     }
 }
 
@@ -229,6 +245,12 @@ fn compute_residual(equations: &[Equation]) -> Gt {
             G2::sum_products,
         );
         pairs.push((group[0].period, key_sum.to_affine()));
+    }
+    // A pairing with the identity is 1, and no Miller loop accepts one.
+    pairs.retain(|(g1_point, g2_point)| !g1_point.is_identity() && !g2_point.is_identity());
+    #[cfg(target_arch = "x86_64")]
+    if let Some(product) = crate::simd::multiply_pairings(&pairs) {
+        return product;
     }
     Gt::multiply_pairings(&pairs)
 }

@@ -1,5 +1,7 @@
 //! The base field and its quadratic extension, with one element in each lane of a vector.
 
+use blst::{blst_fp, blst_fp2};
+
 use super::vector::LANE_COUNT;
 
 /// The canonical form of blst: `a * 2^384` modulo `p`, in 64-bit words.
@@ -41,6 +43,23 @@ pub struct Fp2<F> {
 
 /// The bounds are those of `IntegerField`, and apply to both components.
 impl<F: Field> Fp2<F> {
+    #[inline(always)]
+    pub fn from_lanes(lanes: [&blst_fp2; LANE_COUNT]) -> Self {
+        Self {
+            real: F::from_words(lanes.map(|lane| &lane.fp[0].l)),
+            imaginary: F::from_words(lanes.map(|lane| &lane.fp[1].l)),
+        }
+    }
+
+    pub fn to_lanes(self) -> [blst_fp2; LANE_COUNT] {
+        let components = [self.real.to_words(), self.imaginary.to_words()];
+        std::array::from_fn(|lane| blst_fp2 {
+            fp: components
+                .each_ref()
+                .map(|words| blst_fp { l: words[lane] }),
+        })
+    }
+
     #[inline(always)]
     pub fn add(&self, other: &Self) -> Self {
         Self {

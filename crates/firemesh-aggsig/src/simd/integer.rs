@@ -97,33 +97,10 @@ impl Field for IntegerField {
         Self::from_limbs([0; N]).subtract(self)
     }
 
-    /// Returns values below `2p`.
-    /// Requires that the integer products sum to less than `R p`, which exceeds `2^11 p^2`.
+    /// Has the bounds of [`IntegerField::sum_product_rows`].
     #[inline(always)]
     fn sum_products<const PAIR_COUNT: usize>(pairs: [(&Self, &Self); PAIR_COUNT]) -> Self {
-        // A limb collects this many parts below 2^56, and a carry.
-        const { assert!(2 * N * (PAIR_COUNT + 1) < 256) };
-        Integers::call_with_features(
-            #[inline(always)]
-            || {
-                let (zero, modulus) = (Integers::broadcast(0), Self::from_limbs(Self::MODULUS));
-                let negated_inverse = Integers::broadcast(NEGATED_INVERSE & Self::LIMB_MASK);
-                // This aligns the stack, where the compiler keeps the operands of the loop.
-                std::hint::black_box(&mut Integers::broadcast(0));
-                let mut sum = [zero; N];
-                for index in 0..N {
-                    let mut overflow = zero;
-                    for (left, right) in pairs {
-                        overflow = right.add_scaled_limbs(left.0[index], &mut sum, overflow);
-                    }
-                    let factor = Self::mask_limb(zero.add_low_product(sum[0], negated_inverse));
-                    overflow = modulus.add_scaled_limbs(factor, &mut sum, overflow);
-                    sum[1] = sum[1].add(Self::get_carry(sum[0]));
-                    sum = std::array::from_fn(|index| *sum.get(index + 1).unwrap_or(&overflow));
-                }
-                Self::propagate_carries(sum)
-            },
-        )
+        Self::sum_product_rows([pairs])
     }
 
     /// Barrett reduction by the top limb. Returns values below `3p`. Requires `self < R / 2`.
@@ -197,6 +174,47 @@ impl IntegerField {
         limbs[N - 1] -= Self::LIMB_MASK + 1;
         limbs
     };
+
+    /// Sums the products of all pairs with one reduction. Returns values below `2p`.
+    /// Requires that the integer products sum to less than `R p`, which exceeds `2^35 p^2`.
+    #[inline(always)]
+    pub fn sum_product_rows<const ROW_COUNT: usize, const PAIR_COUNT: usize>(
+        rows: [[(&Self, &Self); PAIR_COUNT]; ROW_COUNT],
+    ) -> Self {
+        // A limb collects this many parts below 2^56, and a carry.
+        const { assert!(2 * N * (ROW_COUNT * PAIR_COUNT + 1) < 256) };
+        Integers::call_with_features(
+            #[inline(always)]
+            || {
+                let (zero, modulus) = (Integers::broadcast(0), Self::from_limbs(Self::MODULUS));
+                let negated_inverse = Integers::broadcast(NEGATED_INVERSE & Self::LIMB_MASK);
+                // This aligns the stack, where the compiler keeps the operands of the loop.
+                std::hint::black_box(&mut Integers::broadcast(0));
+                let mut sum = [zero; N];
+                for index in 0..N {
+                    let mut overflow = zero;
+                    for (left, right) in rows.as_flattened() {
+                        overflow = right.add_scaled_limbs(left.0[index], &mut sum, overflow);
+                    }
+                    let factor = Self::mask_limb(zero.add_low_product(sum[0], negated_inverse));
+                    overflow = modulus.add_scaled_limbs(factor, &mut sum, overflow);
+                    sum[1] = sum[1].add(Self::get_carry(sum[0]));
+                    sum = std::array::from_fn(|index| *sum.get(index + 1).unwrap_or(&overflow));
+                }
+                Self::propagate_carries(sum)
+            },
+        )
+    }
+
+    /// Lane `i` is lane `indexes[i]` of the 16 that `sources` have together.
+    #[inline(always)]
+    pub fn gather_lanes([first, second]: [&Self; 2], indexes: Lanes) -> Self {
+        let (mut limbs, indexes) = (first.0, Integers::from_lanes(indexes));
+        for (limb, &other_limb) in limbs.iter_mut().zip(&second.0) {
+            *limb = limb.gather_lanes(other_limb, indexes);
+        }
+        Self(limbs)
+    }
 
     #[inline(always)]
     fn from_limbs(limbs: [u64; N]) -> Self {

@@ -3,9 +3,11 @@
 //! All inputs are public. The affine formula excludes the identity and operands with equal x, so
 //! this module reports such a sum as not computed, and the caller leaves it to blst.
 
+mod extension;
 mod field;
 mod float;
 mod integer;
+mod pairing;
 #[allow(unsafe_code)]
 mod vector;
 
@@ -15,6 +17,7 @@ use std::cmp::Reverse;
 use self::field::{Field, Fp2};
 use self::float::FloatField;
 use self::integer::IntegerField;
+pub use self::pairing::multiply_pairings;
 use self::vector::LANE_COUNT;
 use crate::curve::{G2Affine, invert_field_element};
 use crate::table::Term;
@@ -22,13 +25,17 @@ use crate::table::Term;
 /// Returns the sum of each of `groups`. Returns `None` if the processor lacks the instructions, or
 /// if an addition is outside the affine formula.
 pub fn sum_groups(groups: &[&[Term]]) -> Option<Vec<G2Affine>> {
-    if IntegerField::is_supported() && !cfg!(feature = "avx2-only") {
+    if is_ifma_enabled() {
         sum_recursively::<IntegerField>(groups)
     } else if FloatField::is_supported() {
         sum_recursively::<FloatField>(groups)
     } else {
         None
     }
+}
+
+fn is_ifma_enabled() -> bool {
+    IntegerField::is_supported() && !cfg!(feature = "avx2-only")
 }
 
 /// This many additions share an inversion, and their state fits in the second-level cache.
@@ -180,28 +187,18 @@ impl<F: Field> Points<F> {
             points[lane] = &point.0;
             negation_mask |= u8::from(is_negative) << lane;
         }
-        let load_coordinate = |lanes: [&blst::blst_fp2; LANE_COUNT]| Fp2 {
-            real: F::from_words(lanes.map(|lane| &lane.fp[0].l)),
-            imaginary: F::from_words(lanes.map(|lane| &lane.fp[1].l)),
-        };
-        let x = load_coordinate(points.map(|point| &point.x));
-        let mut y = load_coordinate(points.map(|point| &point.y));
+        let x = Fp2::from_lanes(points.map(|point| &point.x));
+        let mut y = Fp2::from_lanes(points.map(|point| &point.y));
         y.replace_lanes(negation_mask, &y.negate());
         Some(Self { x, y })
     }
 
     fn to_affine(self) -> [G2Affine; LANE_COUNT] {
-        let mut points = [G2Affine::default(); LANE_COUNT];
-        let components = [
-            (self.x.real, self.y.real),
-            (self.x.imaginary, self.y.imaginary),
-        ];
-        for (index, (x, y)) in components.into_iter().enumerate() {
-            for ((point, x), y) in points.iter_mut().zip(x.to_words()).zip(y.to_words()) {
-                (point.0.x.fp[index].l, point.0.y.fp[index].l) = (x, y);
-            }
-        }
-        points
+        let (x, y) = (self.x.to_lanes(), self.y.to_lanes());
+        std::array::from_fn(|lane| {
+            let (x, y) = (x[lane], y[lane]);
+            G2Affine(blst::blst_p2_affine { x, y })
+        })
     }
 
     /// Adds in the lanes of `active_mask`. `inverse_norm` belongs to `addend.x - self.x`.

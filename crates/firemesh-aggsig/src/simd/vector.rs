@@ -89,6 +89,13 @@ impl Integers {
         Self::from_lanes([value; LANE_COUNT])
     }
 
+    /// Lane `i` is lane `indexes[i]` of the 16 that `self` and `other` have together.
+    #[inline(always)]
+    pub fn gather_lanes(self, other: Self, indexes: Self) -> Self {
+        // SAFETY: see the module.
+        Self(unsafe { _mm512_permutex2var_epi64(self.0, indexes.0, other.0) })
+    }
+
     /// A `bit_count` outside 0 to 63 gives 0.
     #[inline(always)]
     pub fn shift_left(self, bit_count: i64) -> Self {
