@@ -1,6 +1,7 @@
 //! Fixes, picture entries, and the radio and feed formats. No protocol logic and no cryptography.
 
 mod backhaul;
+mod encoding;
 mod feed;
 mod fix;
 mod health;
@@ -19,6 +20,7 @@ mod unit_set;
 mod zone;
 
 pub use backhaul::*;
+pub use encoding::*;
 pub use feed::*;
 pub use fix::*;
 pub use health::*;

@@ -16,8 +16,9 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use firemesh_types::{FeedEvent, KeyId, Monotonic, Report, Slot, Trust, UnitId, UpdateHash};
-use postcard::ser_flavors::Flavor;
+use firemesh_types::{
+    FeedEvent, KeyId, Monotonic, Report, Slot, Trust, UnitId, UpdateHash, append_postcard,
+};
 use serde::{Deserialize, Serialize};
 
 use super::chunk::ChunkWriter;
@@ -108,7 +109,7 @@ impl FeedWriter {
             | FeedEvent::AgeOffsetSet { .. } => self.push_control(Control::Event(event)),
             FeedEvent::KeyReplaced(_) | FeedEvent::KeyRevoked(_) | FeedEvent::KeyMarked(_) => {
                 self.push_control(Control::Event(event));
-                append_value(&(time, event), &mut self.summary);
+                append_postcard(&mut self.summary, &(time, event));
             }
             FeedEvent::Made { .. }
             | FeedEvent::HopKeyAdopted { .. }
@@ -116,7 +117,7 @@ impl FeedWriter {
             | FeedEvent::MessageSigned(_)
             | FeedEvent::MessageShown(_)
             | FeedEvent::MessageRemoved(_) => {
-                append_value(&(time, event), &mut self.summary);
+                append_postcard(&mut self.summary, &(time, event));
             }
             // No promise concerns the other events.
             _ => {}
@@ -163,10 +164,10 @@ impl FeedWriter {
         let unit_field = key.unit.0.wrapping_sub(self.cursor.unit).min(ESCAPE.into()) as u8;
         self.changes.push(tag | sequence_field << 3 | unit_field);
         if sequence_field == ESCAPE {
-            append_value(&(sequence_step as i64), &mut self.changes);
+            append_postcard(&mut self.changes, &(sequence_step as i64));
         }
         if unit_field == ESCAPE {
-            append_value(&key.unit.0, &mut self.changes);
+            append_postcard(&mut self.changes, &key.unit.0);
         }
         self.cursor.sequence = sequence;
         self.cursor.unit = key.unit.0;
@@ -174,44 +175,99 @@ impl FeedWriter {
 
     fn push_control(&mut self, control: Control<&FeedEvent>) {
         self.changes.push(CONTROL_TAG);
-        append_value(&control, &mut self.changes);
+        append_postcard(&mut self.changes, &control);
     }
 }
 
 /// An altered entry has the fingerprint of the signed update with probability 2^-32.
+///
+/// It hashes the postcard encoding of both arguments. That is written out here, because the
+/// library's took 5% of a simulation.
 pub(crate) fn compute_fingerprint(hash: &UpdateHash, report: &Report) -> u32 {
-    let (mut buffer, mut length) = ([0; 80], 0);
-    serialize_bytes(&(hash, report), |byte| {
-        buffer[length] = byte;
-        length += 1;
-    });
-    xxhash_rust::xxh3::xxh3_64(&buffer[..length]) as u32
+    let mut bytes = Varints {
+        buffer: [0; 64],
+        length: hash.len(),
+    };
+    bytes.buffer[..hash.len()].copy_from_slice(hash);
+    bytes.push_flag(report.fix.is_some());
+    if let Some(fix) = &report.fix {
+        for value in [fix.time_ms, fix.latitude.into(), fix.longitude.into()] {
+            bytes.push_signed(value);
+        }
+        bytes.push_optional(fix.altitude_hae_m.map(|altitude| [altitude]));
+        bytes.push_optional(fix.ground_velocity);
+        bytes.push_optional(fix.climb.map(|climb| [climb]));
+    }
+    bytes.push_flag(report.has_fix);
+    xxhash_rust::xxh3::xxh3_64(&bytes.buffer[..bytes.length]) as u32
+}
+
+struct Varints {
+    buffer: [u8; 64],
+    length: usize,
+}
+
+impl Varints {
+    fn push_byte(&mut self, byte: u8) {
+        self.buffer[self.length] = byte;
+        self.length += 1;
+    }
+
+    fn push_flag(&mut self, flag: bool) {
+        self.push_byte(flag.into());
+    }
+
+    #[inline(always)]
+    fn push_signed(&mut self, value: i64) {
+        let mut zigzag = (value << 1 ^ value >> 63) as u64;
+        while zigzag >= 0x80 {
+            self.push_byte(zigzag as u8 | 0x80);
+            zigzag >>= 7;
+        }
+        self.push_byte(zigzag as u8);
+    }
+
+    #[inline(always)]
+    fn push_optional<const N: usize>(&mut self, values: Option<[i16; N]>) {
+        self.push_flag(values.is_some());
+        for value in values.into_iter().flatten() {
+            self.push_signed(value.into());
+        }
+    }
 }
 
 pub(super) fn get_feed_path(output_directory: &Path, unit: UnitId, boot_index: u32) -> PathBuf {
     get_record_directory(output_directory).join(format!("feed-{unit}-{boot_index}.bin"))
 }
 
-fn append_value(value: &impl Serialize, buffer: &mut Vec<u8>) {
-    serialize_bytes(value, |byte| buffer.push(byte));
-}
+#[cfg(test)]
+mod tests {
+    use firemesh_types::Fix;
 
-/// Encodes with postcard. Its own outputs call `memcpy` for each integer, which takes twice as long.
-fn serialize_bytes(value: &impl Serialize, push_byte: impl FnMut(u8)) {
-    struct ByteSink<Function>(Function);
+    use super::*;
 
-    impl<Function: FnMut(u8)> Flavor for ByteSink<Function> {
-        type Output = ();
-
-        fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-            self.0(byte);
-            Ok(())
-        }
-
-        fn finalize(self) -> postcard::Result<()> {
-            Ok(())
+    #[test]
+    fn fingerprint_is_the_hash_of_the_postcard_encoding() {
+        let powers = (0..63).flat_map(|bit| [1 << bit, (1 << bit) - 1, -1 << bit, i64::MIN >> bit]);
+        for (index, value) in powers.enumerate() {
+            let small = value.clamp(i16::MIN.into(), i16::MAX.into()) as i16;
+            let latitude = value.clamp(i32::MIN.into(), i32::MAX.into()) as i32;
+            let fix = Fix {
+                time_ms: value,
+                latitude,
+                longitude: !latitude,
+                altitude_hae_m: (index % 3 > 0).then_some(small),
+                ground_velocity: (index % 5 > 0).then_some([!small, small]),
+                climb: (index % 7 > 0).then_some(small),
+            };
+            let report = Report {
+                fix: (index % 11 > 0).then_some(fix),
+                has_fix: index % 13 > 0,
+            };
+            let hash = std::array::from_fn(|byte| (index + byte) as u8);
+            let bytes = postcard::to_stdvec(&(hash, report)).unwrap();
+            let expected = xxhash_rust::xxh3::xxh3_64(&bytes) as u32;
+            assert_eq!(compute_fingerprint(&hash, &report), expected, "{report:?}");
         }
     }
-
-    postcard::serialize_with_flavor(value, ByteSink(push_byte)).expect("the sink cannot fail");
 }
