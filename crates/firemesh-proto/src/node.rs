@@ -31,7 +31,7 @@ use firemesh_log::{LinkReport, RecordSnapshot, Verdict};
 use firemesh_replica::StateFile;
 use firemesh_sync::SyncMessage;
 use firemesh_types::{
-    KeyId, LinkModel, Monotonic, ProtocolStatus, Slot, ThinningStatus, UnitHealth, UnitId,
+    KeyId, LinkModel, Monotonic, ProtocolStatus, Slot, ThinningStatus, UnitHealth, UnitId, prefetch,
 };
 
 use crate::composition::{
@@ -53,6 +53,9 @@ use crate::tasks::sync::Reconciler;
 use crate::tasks::time_challenger::TimeChallenger;
 use crate::wire::sync_frame::decode_sync_body;
 use crate::{Boot, Input, Output, Protocol, WireFormat};
+
+/// The inputs of one wake-up are closer together.
+const MIN_SLEEP: Duration = Duration::from_millis(1);
 
 pub struct RotatingNode {
     pub(crate) context: NodeState,
@@ -84,6 +87,8 @@ pub struct RotatingNode {
     /// When the replica and the tasks must be polled again. Most frames change neither.
     replica_due: Monotonic,
     tasks_due_ms: Ms,
+    /// The time of the last input or poll.
+    active_at: Monotonic,
 }
 
 impl RotatingNode {
@@ -114,6 +119,7 @@ impl RotatingNode {
             slot: 0,
             replica_due: boot.now,
             tasks_due_ms: NEVER,
+            active_at: boot.now,
         }
     }
 
@@ -121,6 +127,17 @@ impl RotatingNode {
         self.context.replica.disable_messages();
         self.context.replica.directory.set_net(&net);
         self.second_net = Some(net);
+    }
+
+    /// After a sleep the node's state is out of the cache, and each miss would wait for the one before.
+    fn prefetch_after_sleep(&mut self, now: Monotonic) {
+        if now - std::mem::replace(&mut self.active_at, now) >= MIN_SLEEP {
+            prefetch(self);
+            let context = &self.context;
+            context.peers.prefetch_peers();
+            context.selector.prefetch_sets();
+            context.replica.ledger.prefetch_unit(context.get_own_unit());
+        }
     }
 
     /// Returns whether the node knows the time. Until it does, it only keeps its disk and radio state.
@@ -637,7 +654,9 @@ impl RotatingNode {
         }
         self.acknowledger.poll(&mut context.narrow());
         self.failover.poll(&mut context.narrow());
-        let is_known = self.origin.is_known(&context.narrow());
+        // Only a new certificate is introduced, and the test reads memory that is rarely in the cache.
+        let is_known =
+            !context.replica.is_own_certificate_new() || self.origin.is_known(&context.narrow());
         if self
             .reconciler
             .poll(&mut context.narrow(), &self.contact, is_known)
@@ -734,6 +753,7 @@ fn check_witness(context: &mut NodeState, header: Header) -> bool {
 
 impl Protocol for RotatingNode {
     fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
+        self.prefetch_after_sleep(now);
         handle_replica_input(&mut self.context, now, &input);
         if let Input::Dwell(_, dwell) = input {
             drain_outputs(&mut self.context, outputs);
@@ -827,6 +847,7 @@ impl Protocol for RotatingNode {
     }
 
     fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
+        self.prefetch_after_sleep(now);
         if now >= self.replica_due {
             self.replica_due = poll_replica(&mut self.context, now, outputs);
             self.context

@@ -177,7 +177,7 @@ impl Ledger {
         })
     }
 
-    pub(crate) fn prefetch_unit(&self, unit: UnitId) {
+    pub fn prefetch_unit(&self, unit: UnitId) {
         (self.heads.get(unit.to_index())).inspect(|head| prefetch(*head));
         (self.runs.get(unit.to_index())).inspect(|runs| prefetch(*runs));
     }

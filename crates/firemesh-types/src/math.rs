@@ -11,6 +11,11 @@ pub fn mix_pair(first: u64, second: u64) -> u64 {
 }
 
 pub fn find_percentile<Value: Ord + Copy>(mut values: Vec<Value>, percent: usize) -> Option<Value> {
+    select_percentile(&mut values, percent)
+}
+
+/// As [`find_percentile`], and reorders `values`.
+pub fn select_percentile<Value: Ord + Copy>(values: &mut [Value], percent: usize) -> Option<Value> {
     let index = values.len() * percent / 100;
     (index < values.len()).then(|| *values.select_nth_unstable(index).1)
 }

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use firemesh_link::budget::Budget;
 use firemesh_link::transit::Transit;
 use firemesh_link::window_minimum::WindowMinimum;
-use firemesh_types::{KeyId, Ms, NEVER, UnitId, find_percentile};
+use firemesh_types::{KeyId, Ms, NEVER, UnitId, find_percentile, prefetch, select_percentile};
+use smallvec::SmallVec;
 
 use crate::parameters::{IP_DELAY_PERCENTILE, LIAR_UNFULFILLED_COUNT, ROUND_MS};
 use crate::state::push_audit::PushAudit;
@@ -40,18 +41,28 @@ const MAX_RATIO_DEVIATION: f64 = 0.35;
 /// Of 16 consecutive dwells.
 const MAX_WITNESS_DWELL_COUNT: u32 = 10;
 
+/// Each frame causes several scans of all peers, so the fields that those read share the first cache line.
+#[repr(C, align(64))]
 pub struct Peer {
     pub unit: UnitId,
-    pub heard_ms: Ms,
+    sequence: u16,
     pub is_busy: bool,
+    /// The items that it alone has listed lately, and that never arrived.
+    pub unfulfilled_count: u8,
+    duty_mask: u8,
+    pub heard_ms: Ms,
+    next_round: u64,
+    /// Bit `n` stands for the frame `n` before `sequence`.
+    received_mask: u64,
+    /// By how much its last frames took longer than its fastest, and the last one's airtime.
+    pub delay_ms: Ms,
+    pub airtime_ms: f64,
 
     pub signing_interval: u8,
     range_codes: [u8; 3],
     /// Requests since it last delivered something new: for items, and for records or heads.
     pub unanswered_count: u8,
     pub unanswered_sync_count: u8,
-    /// The items that it alone has listed lately, and that never arrived.
-    pub unfulfilled_count: u8,
     pub push_audit: PushAudit,
     /// For bundles of few forwarders, which cost far more for each update.
     pub small_bundle_budget: Budget,
@@ -68,11 +79,6 @@ pub struct Peer {
     pub dense_ms: Ms,
     /// When an unsigned frame in its name last had invalid data.
     pub polluted_ms: Ms,
-    next_round: u64,
-    duty_mask: u8,
-    sequence: u16,
-    /// Bit `n` stands for the frame `n` before `sequence`.
-    received_mask: u64,
     counted_mask: u64,
     /// The frames that it sends for each one received.
     mean_step_count: f64,
@@ -80,10 +86,6 @@ pub struct Peer {
     sample_counts: [[u32; 2]; 2],
     /// The running means of their ratios.
     mean_ratios: [Option<f64>; 2],
-
-    /// By how much its last frames took longer than its fastest, and the last one's airtime.
-    pub delay_ms: Ms,
-    pub airtime_ms: f64,
 }
 
 pub struct Peers {
@@ -239,6 +241,10 @@ impl Peers {
         }
     }
 
+    pub fn prefetch_peers(&self) {
+        self.peers.iter().for_each(|peer| prefetch(&peer.unit));
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Peer> {
         self.peers.iter()
     }
@@ -363,9 +369,9 @@ impl Peers {
         // A replay from afar is late without having waited for the air.
         let has_neighbour = recent.clone().any(|peer| !peer.is_stray());
         let neighbours = recent.filter(|peer| !has_neighbour || !peer.is_stray());
-        let delays_ms = Vec::from_iter(neighbours.map(|peer| self.get_wait_ms(peer)));
-        self.queue_delay_ms =
-            find_percentile(delays_ms, self.delay_percentile).map_or(0, |ms| ms.min(MAX_DELAY_MS));
+        let delays_ms = neighbours.map(|peer| self.get_wait_ms(peer));
+        self.queue_delay_ms = find_peer_percentile(delays_ms, self.delay_percentile)
+            .map_or(0, |ms| ms.min(MAX_DELAY_MS));
         self.delay_ms = self.queue_delay_ms + self.get_latency_ms();
         self.delay_samples = (
             self.delay_samples.0 + self.queue_delay_ms,
@@ -382,7 +388,7 @@ impl Peers {
         let counts = recent.map(|peer| {
             ((self.get_wait_ms(peer).min(2 * MAX_DELAY_MS) - 2) as f64 / peer.airtime_ms) as u32
         });
-        f64::from(find_percentile(counts.collect(), 50).unwrap_or(0))
+        f64::from(find_peer_percentile(counts, 50).unwrap_or(0))
     }
 
     /// Returns how long the slower of the last frames have waited.
@@ -391,7 +397,7 @@ impl Peers {
             now_ms - peer.heard_ms < LONG_DELAY_WINDOW_MS + self.queue_delay_ms && !peer.is_stray()
         });
         let delays_ms = recent.map(|peer| self.get_wait_ms(peer));
-        find_percentile(delays_ms.collect(), LONG_DELAY_PERCENTILE).unwrap_or(0)
+        find_peer_percentile(delays_ms, LONG_DELAY_PERCENTILE).unwrap_or(0)
     }
 
     /// Takes the round trip that a poll states. A liar can only lower the latency, unless no other unit polls.
@@ -571,4 +577,12 @@ impl Peers {
             peer.unfulfilled_count -= peer.unfulfilled_count.div_ceil(4);
         }
     }
+}
+
+/// Allocates nothing for a usual number of peers, because it runs for every frame.
+fn find_peer_percentile<Value: Ord + Copy>(
+    values: impl Iterator<Item = Value>,
+    percent: usize,
+) -> Option<Value> {
+    select_percentile(&mut SmallVec::<[Value; 32]>::from_iter(values), percent)
 }

@@ -7,7 +7,7 @@ use firemesh_replica::directory::Directory;
 use firemesh_replica::timing::Timing;
 use firemesh_types::{
     COORDINATE_STEPS_PER_DEGREE, EARTH_RADIUS_M, Slot, UnitId, UnitKind, VELOCITY_STEPS_PER_MPS,
-    find_percentile,
+    find_percentile, prefetch,
 };
 use fixedbitset::FixedBitSet;
 
@@ -151,6 +151,13 @@ impl ForwarderSelector {
         let stale_count = (self.timing).count_slots(SNAPSHOT_LAG_MS + CANDIDATE_AGE_MS + ROUND_MS);
         self.is_channel_slow
             && (self.sites.get(drone.to_index())).is_some_and(|site| site.slot + stale_count < slot)
+    }
+
+    pub fn prefetch_sets(&self) {
+        for (_, set) in &self.sets {
+            prefetch(set.forwarders.as_slice());
+            prefetch(set.standbys.as_slice());
+        }
     }
 
     pub fn is_forwarder(&self, unit: UnitId, round: u64) -> bool {

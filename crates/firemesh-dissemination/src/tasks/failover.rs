@@ -61,6 +61,10 @@ pub fn has_forwarder_failed(
     context: &View<impl Reads<Activity> + Reads<Load> + Reads<Peers> + Reads<Selector>>,
     peer: &Peer,
 ) -> bool {
+    // Every poll asks for every peer, and few pass this test.
+    if !peer.was_on_duty() {
+        return false;
+    }
     let (selector, round) = (&context.selector, context.get_round());
     let silence_ms =
         context.activity.overheard_ms - peer.heard_ms.max(context.activity.silence_end_ms);
@@ -69,7 +73,6 @@ pub fn has_forwarder_failed(
         + FORWARDER_SILENCE_DELAY_COUNT * context.get_queue_delay_ms()
         + congested_ms.clamp(0.0, MAX_CONGESTED_SILENCE_MS) as Ms;
     silence_ms > timeout_ms
-        && peer.was_on_duty()
         && peer.has_working_link()
         && selector.topology.drones.contains(peer.unit.to_index())
         && selector.is_forwarder(peer.unit, round)

@@ -574,10 +574,11 @@ impl Puller {
 
 /// Returns whether a neighbour will push this round's bundles.
 fn has_forwarder(context: &Context) -> bool {
+    let round = context.get_round();
     context.peers.iter().any(|peer| {
-        peer.claims_duty(context.get_round())
-            && !peer.is_suspect()
+        peer.claims_duty(round)
             && context.now_ms - peer.heard_ms < FORWARDER_TIMEOUT_MS
+            && !peer.is_suspect()
     })
 }
 

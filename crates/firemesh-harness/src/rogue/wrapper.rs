@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use firemesh_log::RecordSnapshot;
 use firemesh_proto::{Boot, Input, Output, Protocol, StoredState};
-use firemesh_types::{
-    FeedEvent, KeyId, LinkId, LinkModel, MessageBody, Monotonic, ProtocolStatus, prefetch,
-};
+use firemesh_types::{FeedEvent, KeyId, LinkId, LinkModel, MessageBody, Monotonic, ProtocolStatus};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -41,7 +39,7 @@ struct Wrapper {
 
 impl Protocol for Wrapper {
     fn handle_input(&mut self, now: Monotonic, input: Input<'_>, outputs: &mut Vec<Output>) {
-        self.set_time(now);
+        self.context.now = now;
         if self.is_transparent()
             && !matches!(
                 input,
@@ -82,7 +80,7 @@ impl Protocol for Wrapper {
     }
 
     fn poll(&mut self, now: Monotonic, outputs: &mut Vec<Output>) -> Monotonic {
-        self.set_time(now);
+        self.context.now = now;
         if self.is_transparent() {
             return self.call_directly(outputs, |inner, outputs| inner.poll(now, outputs));
         }
@@ -125,13 +123,6 @@ impl Protocol for Wrapper {
 }
 
 impl Wrapper {
-    /// A later time means that the node has slept.
-    fn set_time(&mut self, now: Monotonic) {
-        if std::mem::replace(&mut self.context.now, now) != now {
-            prefetch(&*self.inner);
-        }
-    }
-
     fn is_transparent(&self) -> bool {
         self.behavior.is_none()
             && self.withheld_frame_count == 0

@@ -337,16 +337,15 @@ impl Intake {
 
     fn holds_expected_runs(&self, context: &Context) -> bool {
         let slot = self.pending[0].1.slot();
-        let heads = context.iter_local_heads();
-        let expected_count = heads
-            .filter(|head| head.slot + u64::from(head.run_length) == slot)
-            .count();
         let pending_count: usize = self
             .pending
             .iter()
             .map(|(_, bundle)| bundle.runs().len())
             .sum();
-        pending_count * 100 >= expected_count * 95 && pending_count >= SMALL_MEMBER_COUNT
+        let mut expected = (context.iter_local_heads())
+            .filter(|head| head.slot + u64::from(head.run_length) == slot);
+        // The scan ends once 95% is out of reach.
+        pending_count >= SMALL_MEMBER_COUNT && expected.nth(pending_count * 100 / 95).is_none()
     }
 }
 
