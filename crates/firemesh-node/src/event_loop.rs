@@ -156,22 +156,22 @@ impl EventLoop {
         let now = read_monotonic_clock();
         let receive_time = (self.radio.get_next_receive_time()).max(self.next_receive_time);
         let is_radio_deferred = now < receive_time;
-        let (deadline, radio_flags) = match is_radio_deferred {
-            true => (deadline.min(receive_time), PollFlags::empty()),
-            false => (deadline, PollFlags::IN),
+        let deadline = match is_radio_deferred {
+            true => deadline.min(receive_time),
+            false => deadline,
         };
         let timeout = Timespec::try_from(deadline - now).map_err(io::Error::other)?;
         let second_socket = (self.second_radio.as_ref()).map(|second| second.radio.get_socket());
+        let waker = self.inbox.get_waker();
         let mut descriptors = [
-            PollFd::from_borrowed_fd(self.radio.get_socket(), radio_flags),
-            PollFd::from_borrowed_fd(self.inbox.get_waker(), PollFlags::IN),
-            PollFd::from_borrowed_fd(
-                second_socket.unwrap_or(self.inbox.get_waker()),
-                PollFlags::IN,
-            ),
-        ];
-        let descriptor_count = 2 + usize::from(second_socket.is_some());
-        match poll(&mut descriptors[..descriptor_count], Some(&timeout)) {
+            self.radio.get_socket(),
+            waker,
+            second_socket.unwrap_or(waker),
+        ]
+        .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        // A descriptor costs the kernel as much without flags.
+        let polled = usize::from(is_radio_deferred)..2 + usize::from(second_socket.is_some());
+        match poll(&mut descriptors[polled], Some(&timeout)) {
             Ok(_) | Err(Errno::INTR) => {
                 let [radio, inbox, second] =
                     descriptors.map(|descriptor| !descriptor.revents().is_empty());
@@ -428,8 +428,13 @@ impl EventLoop {
         if self.feed.is_empty() {
             return;
         }
-        for event in &self.feed {
+        for (index, event) in self.feed.iter().enumerate() {
             match event {
+                // No client can see an entry that the run's next update replaces in the same batch.
+                FeedEvent::Shown(entry)
+                    if let Some(FeedEvent::Shown(next)) = self.feed.get(index + 1)
+                        && next.key == entry.key
+                        && next.sequence > entry.sequence => {}
                 FeedEvent::Shown(entry) => self.picture_file.write_entry(entry),
                 FeedEvent::Restored(entry) => self.picture_file.write_restored_entry(entry),
                 FeedEvent::Made { key, .. } => self.credentials.observe_signing_key(*key),
