@@ -1,4 +1,4 @@
-//! Sums of G2 points in vector registers: several affine additions at once, with shared inversions.
+//! Verification in vector registers. This file sums G2 points: several affine additions at once, with shared inversions.
 //!
 //! All inputs are public. The affine formula excludes the identity and operands with equal x, so
 //! this module reports such a sum as not computed, and the caller leaves it to blst.

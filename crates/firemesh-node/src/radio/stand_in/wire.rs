@@ -6,7 +6,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 
-use firemesh_types::{FrameType, GnssEpoch, HopKey, Monotonic};
+use firemesh_types::{FrameType, GnssEpoch, HopKey, Monotonic, append_postcard};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,7 @@ pub enum FromNode<'a> {
 }
 
 pub fn append_message(buffer: &mut Vec<u8>, message: &impl Serialize) {
-    postcard::to_io(message, buffer).expect("a message serializes into a vector");
+    append_postcard(buffer, message);
 }
 
 /// Splits the bytes of a socket into messages without copying them.
