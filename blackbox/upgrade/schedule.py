@@ -15,6 +15,7 @@ from ..clock import Stopwatch, read_clock_ms
 from ..fleet import Fleet
 from ..host import Device
 from .interfaces import fetch_metrics, is_option_accepted, list_api_violations, list_command_options
+from .messages import send_messages
 from .stored_state import Facts, export_facts, fetch_facts
 
 ISOLATION_S = 20
@@ -24,7 +25,9 @@ MAX_EXAMPLE_COUNT = 3
 def run_upgrade(fleet: Fleet, unit_count: int, binary: Path, delay_s: int) -> None:
     """`fleet` has the previous release's executable, and `binary` is the current one."""
     authority, previous_binary = fleet.authority, fleet.binary
-    devices = fleet.enroll_units(unit_count)
+    options = list_command_options(authority)
+    has_messages = "history --messages" in options
+    devices = fleet.enroll_units(unit_count, command_count=int(has_messages))
     crews = [device for device in devices if not device.placement.is_drone]
     operator, marked, revoked, rotated, silent, lost, late_rotated, late_revoked, *_, witness = (
         crews
@@ -39,6 +42,8 @@ def run_upgrade(fleet: Fleet, unit_count: int, binary: Path, delay_s: int) -> No
     for device, clone in zip([marked, revoked], clones, strict=True):
         start_clone(fleet, device, clone, [devices[1], witness])
     submit_perimeter(authority, operator, witness)
+    if has_messages:
+        send_messages(fleet, operator, witness)
     stopwatch.wait_until(27)
     fleet.kill_nodes(*clones, silent, lost)
     thief = fleet.clone_device(rotated, beside=witness)
@@ -52,12 +57,13 @@ def run_upgrade(fleet: Fleet, unit_count: int, binary: Path, delay_s: int) -> No
     running = fleet.list_started_devices()
     observers = [device for device in running if device not in [marked, revoked]]
     silent_ids = [device.unit_id for device in [silent, lost, revoked]]
-    callsigns = [device.placement.callsign for device in devices]
+    selections = [device.placement.callsign for device in devices] + ["--alerts"]
+    selections += ["--messages"] if has_messages else []
     description = fetch_object(operator.port, "/v1/openapi.json")
-    options, metrics = list_command_options(authority), fetch_metrics(operator.port)
+    metrics = fetch_metrics(operator.port)
     served = {device: fetch_facts(device, silent_ids) for device in observers}
     fleet.kill_nodes(*running)
-    exported = {device: export_facts(authority, device, callsigns) for device in observers}
+    exported = {device: export_facts(authority, device, selections) for device in observers}
 
     # No frame arrives at first, so whatever a node shows comes from its own disk.
     loss, fleet.forwarder.loss = fleet.forwarder.loss, 1
@@ -74,7 +80,7 @@ def run_upgrade(fleet: Fleet, unit_count: int, binary: Path, delay_s: int) -> No
     # Each row has its key's present trust, so the exports precede the next changes of keys.
     authority.binary = binary
     for device in observers:
-        check_facts(fleet, device, exported[device], export_facts(authority, device, callsigns))
+        check_facts(fleet, device, exported[device], export_facts(authority, device, selections))
 
     # The authority is upgraded last, so its earlier release issues one more file.
     stopwatch.wait_until(35)

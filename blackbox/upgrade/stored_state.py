@@ -12,6 +12,8 @@ from ..host import Device
 # The alerts that follow from the stored state alone.
 LASTING_ALERT_KINDS = ["inside_burned_ground", "untrusted"]
 POSITION_FIELDS = ["fix_time", "latitude_deg", "longitude_deg", "altitude_hae_m"]
+ASSIGNMENT_FIELDS = ["id", "duty", "duty_set_by", "division", "name"]
+ZONE_FIELDS = ["kind", "name", "radius_m", "expiry_time", "signed_by", "withdrawn_by"]
 
 Facts = dict[str, set[str]]
 
@@ -40,6 +42,14 @@ def fetch_facts(device: Device, silent_ids: list[int]) -> Facts:
             if alert["kind"] in LASTING_ALERT_KINDS
         ],
     }
+    if "duty" in units[0]:
+        messages = fetch_object(device.port, "/v1/messages")
+        facts |= {kind: messages[kind] for kind in ["emergencies", "orders", "texts"]}
+        facts["zones"] = [
+            [zone["id"], zone["geometry"], *(zone["properties"][key] for key in ZONE_FIELDS)]
+            for zone in fetch_object(device.port, "/v1/zones")["features"]
+        ]
+        facts["assignments"] = [[unit[key] for key in ASSIGNMENT_FIELDS] for unit in units]
     return {name: {json.dumps(item) for item in items} for name, items in facts.items()}
 
 
@@ -49,11 +59,11 @@ def fetch_proof_hash(device: Device, unit_id: int) -> str | None:
     return None
 
 
-def export_facts(authority: Authority, device: Device, callsigns: list[str]) -> Facts:
+def export_facts(authority: Authority, device: Device, selections: list[str]) -> Facts:
     """Reads the disk with the `history` command of `authority.binary`. Each row is a fact."""
     config = device.directory / "node.toml"
     facts = {}
-    for selection in [*callsigns, "--alerts"]:
+    for selection in selections:
         result = authority.run_command("history", selection, "--config", config)
         rows = result.stdout.splitlines()
         facts[f"history {selection}"] = {*rows, f"exit status {result.returncode}"}
