@@ -105,6 +105,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {{far_interval_ms: number, unit_count: number, forwarder_count: number} | null} thinning
  * @property {boolean} has_time_conflict
  * @property {boolean} has_unreadable_traffic
+ * @property {string[]} undelivering_callsigns
  * @property {boolean} is_unheard
  * @property {string | null} radio_problem
  * @property {boolean} has_unsaved_state

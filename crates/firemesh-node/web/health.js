@@ -161,6 +161,11 @@ function findFault({ time, mesh, perimeter_error, position_source }) {
     return ["Time conflict", "The receiver's time contradicts the node's. Ages may be wrong.", "caution"];
   if (mesh.has_unsaved_state)
     return ["Disk full or failed", "A restart would lose recent marks, key changes and perimeters.", "caution"];
+  if (mesh.undelivering_callsigns.length > 0) {
+    const names = mesh.undelivering_callsigns.join(", ");
+    const text = `Updates that ${names} announced have not arrived. Check that radio, or revoke a missing device.`;
+    return ["Perimeter or messages may be outdated", text, "caution"];
+  }
   if (mesh.thinning) {
     const { far_interval_ms, unit_count, forwarder_count } = mesh.thinning;
     const cause = `${unit_count} units and ${forwarder_count} relays exceed the channel.`;

@@ -138,6 +138,7 @@ pub fn get_replica_status(context: &NodeState, now: Monotonic) -> ProtocolStatus
         hop_key_epoch: schedule.get_epoch(),
         pending_hop_key,
         announced_perimeter_version: replica.spread.get_announced_perimeter_version(now),
+        undelivering_units: replica.spread.open_claims.list_overdue_units(now),
         has_missing_messages: (replica.spread.message_lag).is_lagging(now, &replica.records),
         dropped_frames: context.link.drops.to_map(),
         ..ProtocolStatus::default()

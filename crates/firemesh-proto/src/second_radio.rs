@@ -202,6 +202,7 @@ impl Protocol for DualRadioNode {
         let imports = second.backhaul.unwrap_or_default();
         ProtocolStatus {
             is_unheard: first.is_unheard && second.heard_relay_count == 0,
+            undelivering_units: &first.undelivering_units | &second.undelivering_units,
             has_missing_messages: first.has_missing_messages || second.has_missing_messages,
             backhaul: first.backhaul.filter(|_| self.has_backhaul),
             second_radio: Some(SecondRadioStatus {

@@ -9,6 +9,7 @@ mod fragment;
 mod listing;
 mod message;
 mod message_lag;
+mod open_claims;
 pub mod records;
 mod spread;
 mod summary;
@@ -19,5 +20,6 @@ pub use fragment::{Assembler, Fragment, MAX_ASSEMBLY_BYTES, PartialRecord, encod
 pub use listing::{Listing, RecordFilter};
 pub use message::{MAX_UNKNOWN_KEY_COUNT, Request, Status, SyncMessage};
 pub use message_lag::MessageLag;
+pub use open_claims::OpenClaims;
 pub use spread::RecordSpread;
 pub use summary::{Orderings, State, Summary};

@@ -10,7 +10,7 @@ use crate::{Collection, Summary};
 /// They hold emergencies, zones and duty states.
 const COLLECTIONS: [Collection; 2] = [Collection::UrgentMessages, Collection::Messages];
 /// A summary is one neighbour's claim, so it counts only while it is repeated.
-const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node that hears no summary for this long may have been away.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For this long after its first summary, a node may not have heard the neighbour that holds most.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use firemesh_types::Monotonic;
 
 use crate::records::HeldRecord;
-use crate::{Collection, MessageLag};
+use crate::{Collection, MessageLag, OpenClaims};
 
 /// An announcement is unsigned, so it counts only while it is repeated.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,6 +24,7 @@ pub struct RecordSpread {
     confirmed_epoch: u32,
     announced_perimeter: Option<(u32, Monotonic)>,
     pub message_lag: MessageLag,
+    pub open_claims: OpenClaims,
 }
 
 impl RecordSpread {

@@ -1,6 +1,6 @@
 //! A node's health, for operators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,9 @@ pub struct ProtocolStatus {
     /// alerts report it too.
     #[serde(skip)]
     pub has_missing_messages: bool,
+    /// The neighbours that have announced a perimeter or messages for 30 s, which have not arrived.
+    #[serde(default)]
+    pub undelivering_units: BTreeSet<UnitId>,
     /// For how long each unit that runs without GNSS time, and has no update, has lacked a position.
     /// The alerts report it too.
     #[serde(skip)]

@@ -60,6 +60,8 @@ pub struct MeshHealth {
     #[serde(flatten)]
     pub protocol: ProtocolStatus,
     pub primary_relay_callsign: Option<String>,
+    #[serde(default)]
+    pub undelivering_callsigns: Vec<String>,
     pub sent_airtime_fraction: f64,
     pub heard_airtime_fraction: f64,
     pub broadcast_repeater: Option<BroadcastRepeater>,
@@ -79,6 +81,9 @@ impl Status {
         let mesh = node.read_state(|state| MeshHealth {
             protocol: state.status.clone(),
             primary_relay_callsign: state.status.primary_relay.and_then(find_callsign),
+            undelivering_callsigns: (state.status.undelivering_units.iter().copied())
+                .filter_map(find_callsign)
+                .collect(),
             sent_airtime_fraction: state.sent_airtime_fraction,
             heard_airtime_fraction: state.heard_airtime_fraction,
             broadcast_repeater: state.broadcast_repeater,

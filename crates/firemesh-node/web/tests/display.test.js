@@ -289,6 +289,7 @@ test("a node that is cut off says so, with the cause", async () => {
     [{ is_unheard: true }, "No other unit confirms"],
     [{ is_unheard: true, radio_problem: "<b>radio0</b> is down" }, "<b>radio0</b> is down"],
     [{ radio_problem: "no carrier" }, "Radio problem"],
+    [{ undelivering_callsigns: ["Crew 9"] }, "that Crew 9 announced"],
   ])) {
     await page.route("**/v1/status", async (route) => {
       const status = await (await route.fetch()).json();

@@ -151,6 +151,13 @@ fn perimeter_version_counts_for_as_long_as_its_holder_hears_no_request() {
         mesh.get_status(2).announced_perimeter_version,
     );
     assert_eq!(versions, (None, Some(1)));
+    assert_eq!(
+        mesh.get_status(2).undelivering_units,
+        [0, 1].map(UnitId).into()
+    );
+    mesh.nodes[2].partition = 0;
+    mesh.run_for(10);
+    assert!((0..3).all(|index| mesh.get_status(index).undelivering_units.is_empty()));
 }
 
 #[test]

@@ -139,6 +139,11 @@ pub fn format_status(status: &Status) -> String {
     let faults = protocol
         .has_unsaved_state
         .then(|| ("State", unsaved.to_owned()));
+    let undelivered = (!mesh.undelivering_callsigns.is_empty()).then(|| {
+        let names = escape_controls(&mesh.undelivering_callsigns.join(", "));
+        let text = format!("the perimeter or messages that {names} announced have not arrived");
+        ("Undelivered", text)
+    });
     let conflict = (status.record_conflict.clone()).map(|text| ("Records", text));
     let source_problem = (status.position_source.as_ref())
         .and_then(|source| Some(("Source problem", escape_controls(source.problem.as_ref()?))));
@@ -161,6 +166,7 @@ pub fn format_status(status: &Status) -> String {
         )
         .chain(problems)
         .chain(faults)
+        .chain(undelivered)
         .chain(conflict))
     .map(|(name, value)| format!("{name:<16}{value}"));
     Vec::from_iter(lines).join("\n")

@@ -85,6 +85,14 @@ impl Reconciler {
             summary.get_state(Collection::Perimeter).version,
         );
         (replica.spread.message_lag).observe_summary(context.time.now, summary, &replica.records);
+        let is_lagging =
+            (replica.spread.message_lag).is_lagging(context.time.now, &replica.records);
+        (replica.spread.open_claims).observe_summary(
+            context.time.now,
+            sender,
+            (summary, &own),
+            is_lagging,
+        );
         (replica.spread.unconfirmed_ids)
             .retain(|_, collection| orderings[*collection as usize].is_ne());
         let certificate_ordering = orderings[Collection::Certificates as usize];
