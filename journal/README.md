@@ -26,6 +26,7 @@ The problem, the options with their numbers, and the choice. These shaped today'
 - [A unit that nobody hears](unheard-units.md)
 - [A link that comes up between two groups](new-link-between-groups.md)
 - [Earlier pulls near the deadline](earlier-pulls.md)
+- [Agreeing on the forwarder set](set-agreement.md)
 
 ### IP radios
 

@@ -11,6 +11,7 @@ use firemesh_dissemination::wire::item::{
 };
 use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_dissemination::wire::poll::Poll;
+use firemesh_dissemination::wire::proposal::Proposal;
 use firemesh_dissemination::wire::request::Request;
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
@@ -71,6 +72,8 @@ pub struct BroadcastPlan {
     is_unsigned: bool,
     digest: Option<DigestPlan>,
     parity: Option<ParityPlan>,
+    /// Bytes that may decode as a proposal.
+    proposal: Vec<u8>,
     time_offset_ms: i16,
     duty_mask: u8,
     signing_interval: u8,
@@ -223,6 +226,7 @@ impl RotatingRogue {
                         Receipt::new(UnitId(unit.into()), sequence, mask)
                     })
                     .collect(),
+                proposal: Proposal::decode(&plan.proposal),
                 digest: plan.digest.as_ref().map(|plan| plan.build_digest(&known)),
                 items: Vec::from_iter(item.as_deref()),
                 parity: (plan.parity.as_ref())

@@ -435,16 +435,28 @@ impl<A: Access> View<A> {
         self.now_ms - self.joined_ms >= JOIN_MS && fresh_count > live_count * FRESH_PERCENTILE / 100
     }
 
+    /// Returns whether the delays show room for repairs, however many runs are late. A partition or a
+    /// dead collector makes the picture stale on an uncongested channel.
+    pub fn has_headroom(&self) -> bool
+    where
+        A: Reads<Load> + Reads<Peers>,
+    {
+        self.load.has_headroom()
+            && self.now_ms - self.joined_ms >= JOIN_MS
+            && self.peers.frame_loss < Some(MAX_REPLACEMENT_LOSS)
+    }
+
     /// Returns whether a run that is overdue is more likely lost than queued, or a copy costs nothing.
     pub fn is_loss_likely(&self) -> bool
     where
-        A: Reads<Convergence> + Reads<Load> + Reads<Replica>,
+        A: Reads<Convergence> + Reads<Load> + Reads<Peers> + Reads<Replica>,
     {
         // One dead collector's runs suffice to make the picture stale.
         let is_channel_uncongested = self.load.congestion < MAX_LOSS_CONGESTION;
         self.now_ms - self.joined_ms >= JOIN_MS
             && (!self.convergence.is_active(self.now_ms)
                 && (is_channel_uncongested || self.is_picture_fresh())
+                || self.has_headroom()
                 || self.load.spare_forwarder_count > 0 && !self.is_congested())
     }
 

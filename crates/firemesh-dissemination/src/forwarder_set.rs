@@ -155,6 +155,19 @@ impl Topology {
         )
     }
 
+    /// Returns the standbys of `forwarders`, which follow `previous`.
+    pub fn find_standbys(
+        &self,
+        round: u64,
+        forwarders: &FixedBitSet,
+        previous: &FixedBitSet,
+    ) -> FixedBitSet {
+        match forwarders.is_disjoint(previous) {
+            true => FixedBitSet::new(),
+            false => Search::new(self, round).find_standbys(forwarders, previous),
+        }
+    }
+
     fn hash_set_inputs(&self, round: u64, forwarders: &FixedBitSet) -> blake3::Hash {
         let Self {
             positions,

@@ -18,9 +18,14 @@ pub const UNIT_COUNT: u8 = 20;
 /// Returns the context of unit 0 at the start of `SLOT`, and all identities. The node has an IP
 /// radio, predicts the load of 600 units, and holds each unit's run of `head_slot`.
 pub fn create_context(head_slot: Slot) -> (NodeState, Vec<Arc<Identity>>) {
+    create_context_of_kind(head_slot, UnitKind::Crew)
+}
+
+/// As `create_context`, with units of `kind`.
+pub fn create_context_of_kind(head_slot: Slot, kind: UnitKind) -> (NodeState, Vec<Arc<Identity>>) {
     let mut authority = Authority::new(&[1; 32], SLOT_MS as _);
     let enroll_unit = |index| {
-        let identity = authority.enroll(&format!("unit-{index}"), UnitKind::Crew, &[index; 32]);
+        let identity = authority.enroll(&format!("unit-{index}"), kind, &[index; 32]);
         Arc::new(identity.unwrap())
     };
     let identities = Vec::from_iter((2..2 + UNIT_COUNT).map(enroll_unit));

@@ -17,6 +17,7 @@ use firemesh_dissemination::tasks::link_reporter::{LinkReporter, build_link_mode
 use firemesh_dissemination::tasks::origin::Origin;
 use firemesh_dissemination::tasks::pruner::prune_item;
 use firemesh_dissemination::tasks::puller::Puller;
+use firemesh_dissemination::tasks::set_agreement::SetAgreement;
 use firemesh_dissemination::tasks::transmitter::Transmitter;
 use firemesh_dissemination::view::NodeState;
 use firemesh_dissemination::wire::broadcast::{Broadcast, is_unsigned};
@@ -74,6 +75,7 @@ pub struct RotatingNode {
     reconciler: Reconciler,
     link_reporter: LinkReporter,
     failover: Failover,
+    set_agreement: SetAgreement,
     pub(crate) contact: Contact,
     reachability: Reachability,
     time_challenger: TimeChallenger,
@@ -110,6 +112,7 @@ impl RotatingNode {
             reconciler: Reconciler::new(boot.identity.clone()),
             link_reporter: LinkReporter::default(),
             failover: Failover::default(),
+            set_agreement: SetAgreement::default(),
             contact: Contact::new((boot.now.micros / 1000) as Ms),
             reachability: Reachability::default(),
             time_challenger: TimeChallenger::default(),
@@ -335,6 +338,9 @@ impl RotatingNode {
             self.reachability.observe_receipt(&context.narrow());
         }
         audit_pushes(context, sender, &broadcast);
+        if let Some(proposal) = broadcast.proposal.filter(|_| is_signed) {
+            (self.set_agreement).handle_proposal(&mut context.narrow(), sender, round, proposal);
+        }
         for bytes in broadcast.items {
             self.handle_item(sender, bytes.into(), is_signed);
         }
@@ -524,7 +530,9 @@ impl RotatingNode {
             range_codes,
             is_disturbed,
         ) {
-            self.link_reporter.correct_own_role(&mut context.narrow());
+            let is_picture_complete = self.link_reporter.correct_own_role(&mut context.narrow());
+            self.set_agreement
+                .start_round(&mut context.narrow(), is_picture_complete);
             context.sectors.update(&context.selector.topology);
             context.link.radio.decay_reordering();
             let replica = &mut context.replica;

@@ -36,6 +36,7 @@ const UNIT_FACTOR_DECAY: f64 = 0.97;
 const MAX_STEADY_GROWTH: f64 = 1.02;
 /// A larger roster can fill the channel so that a node hears only few of its units.
 const MAX_SMALL_ROSTER_COUNT: usize = 200;
+const MIN_LARGE_UNIT_COUNT: f64 = 200.0;
 
 pub struct Load {
     radio: RadioProfile,
@@ -510,6 +511,17 @@ impl Load {
     pub fn get_acknowledgement_interval_ms(&self) -> Option<Ms> {
         (self.radio.has_send_reports && self.is_slow())
             .then(|| Ms::from(self.radio.dwell_ms) + self.get_frame_ms() / 2)
+    }
+
+    /// Returns whether one more forwarder or collector takes several percent of a fast IP channel.
+    /// Hopping radios gained in some scenarios and lost in others: see `journal/set-agreement.md`.
+    pub fn is_fleet_large(&self) -> bool {
+        self.unit_count >= MIN_LARGE_UNIT_COUNT && !self.is_slow() && !self.radio.has_send_reports
+    }
+
+    /// Returns whether a large fleet has had no standing queue for the last slots.
+    pub fn has_headroom(&self) -> bool {
+        self.is_fleet_large() && self.get_peak_congestion() < MAX_LOSS_CONGESTION
     }
 
     pub fn is_slow(&self) -> bool {

@@ -14,6 +14,7 @@ use fixedbitset::FixedBitSet;
 use crate::forwarder_set::{ForwarderSet, Topology};
 use crate::parameters::*;
 use crate::rounds::RoundTiming;
+use crate::wire::proposal::Proposal;
 
 /// The next round's forwarder set, and three earlier ones.
 const SET_COUNT: usize = 4;
@@ -70,6 +71,10 @@ pub struct ForwarderSelector {
     sets: VecDeque<(u64, ForwarderSet)>,
     /// The newest forwarder set without those additions, which other nodes do not share.
     computed_forwarders: FixedBitSet,
+    /// The last round whose set is another node's.
+    adopted_round: u64,
+    /// What the node's digests carry, with the round that it is for.
+    proposal: Option<(u64, Proposal)>,
     /// The units that should hear this node. Zero if it does not know.
     pub neighbour_count: usize,
     /// The first and the last slot of a period in which the candidates stay as they were.
@@ -116,6 +121,8 @@ impl ForwarderSelector {
             spare_round: 0,
             is_measuring: true,
             replaced_round: 0,
+            adopted_round: 0,
+            proposal: None,
         }
     }
 
@@ -235,7 +242,8 @@ impl ForwarderSelector {
 
     /// Sets this node's role in this round and the next, where its picture is too incomplete for a forwarder set.
     pub fn set_own_role(&mut self, is_forwarder: impl Fn(u64) -> bool) {
-        for (round, forwarder_set) in self.sets.iter_mut().rev().take(2) {
+        let sets = self.sets.iter_mut().rev().take(2);
+        for (round, forwarder_set) in sets.filter(|(round, _)| *round != self.adopted_round) {
             forwarder_set.forwarders.grow(self.own_unit.to_index() + 1);
             forwarder_set
                 .forwarders
@@ -266,6 +274,54 @@ impl ForwarderSelector {
         for (_, forwarder_set) in self.sets.iter_mut().filter(|(other, _)| *other == round) {
             forwarder_set.forwarders.union_with(&completed);
         }
+    }
+
+    pub fn get_proposal(&self, round: u64) -> Option<&Proposal> {
+        let (other, proposal) = self.proposal.as_ref()?;
+        (*other == round).then_some(proposal)
+    }
+
+    pub fn set_proposal(&mut self, round: u64, proposal: Option<Proposal>) {
+        self.proposal = proposal.map(|proposal| (round, proposal));
+    }
+
+    /// Returns the units that another node's `forwarders` of `round` lack in this node's picture.
+    pub fn find_additions(
+        &self,
+        round: u64,
+        forwarders: impl Iterator<Item = UnitId>,
+    ) -> Vec<UnitId> {
+        let mut topology = self.topology.clone();
+        let forwarders =
+            &FixedBitSet::from_iter(forwarders.map(UnitId::to_index)) & &topology.known;
+        topology.candidates.union_with(&forwarders);
+        // A range is rounded down, and the other node's may be the next step.
+        topology.ranges_m = topology.ranges_m.map(|range_m| range_m * RANGE_STEP);
+        let mut additions = topology.complete_set(round, &forwarders);
+        additions.difference_with(&forwarders);
+        iter_units(Some(&additions)).collect()
+    }
+
+    /// Replaces the next round's set by `completed`, of which other nodes share `agreed`.
+    pub fn adopt_set(&mut self, agreed: &[UnitId], completed: &[UnitId]) {
+        let [agreed, forwarders] = [agreed, completed].map(|units| {
+            let mut set = FixedBitSet::with_capacity(self.topology.known.len());
+            set.extend(units.iter().map(|unit| unit.to_index()));
+            set
+        });
+        let Some((round, _)) = self.sets.pop_back() else {
+            return;
+        };
+        let previous = self.sets.back().map(|(_, set)| set.forwarders.clone());
+        let standbys = (self.topology).find_standbys(round, &agreed, &previous.unwrap_or_default());
+        self.sets.push_back((
+            round,
+            ForwarderSet {
+                forwarders,
+                standbys,
+            },
+        ));
+        (self.computed_forwarders, self.adopted_round) = (agreed, round);
     }
 
     /// Forgets what was accepted under a time that was ahead.

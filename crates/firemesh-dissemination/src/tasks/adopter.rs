@@ -13,7 +13,7 @@ use crate::parameters::*;
 use crate::wire::uplink::Uplink;
 
 define_context! {
-    read: [Convergence, Link, Load, RepairClock, Replica, Selector],
+    read: [Convergence, Link, Load, Peers, RepairClock, Replica, Selector],
     write: [Random, Timer],
 }
 

@@ -1,24 +1,33 @@
-//! Replaces a silent forwarder that no other round's set stands in for, as a repeater in a large fleet.
+//! Replaces a forwarder of a large fleet that has failed in its round.
 //!
-//! Such a forwarder sends several frames in each slot, so its silence shows a failure long before its runs are missed.
+//! A forwarder sends several frames for each bundle, and a repeater in each slot. So its silence shows a failure long
+//! before its runs are missed, and sooner than its listeners can pull.
 
 use firemesh_types::UnitId;
 
 use crate::define_context;
 use crate::parameters::*;
+use crate::rounds::RoundTiming;
 use crate::state::peers::Peer;
 use crate::view::parts::{Activity, Load, Peers, Selector};
 use crate::view::{Reads, View};
 
 define_context! {
-    read: [Activity, Load, Peers],
+    read: [Activity, Load, Peers, Replica],
     write: [Outbox, Selector, Store],
 }
+
+const CHECK_INTERVAL_MS: Ms = 40;
+/// A forwarder sends about six copies and probes within this time and this many delays.
+const RESPONSE_TIMEOUT_MS: Ms = 300;
+const RESPONSE_DELAY_COUNT: Ms = 3;
 
 #[derive(Default)]
 pub struct Failover {
     /// The round, and the forwarders that its forwarder sets have been completed without.
     replaced: (u64, Vec<UnitId>),
+    /// When the node next looks for unresponsive forwarders.
+    check_ms: Ms,
 }
 
 impl Failover {
@@ -27,7 +36,11 @@ impl Failover {
             .peers
             .iter()
             .filter(|peer| has_forwarder_failed(context, peer));
-        let failed = Vec::from_iter(failed.map(|peer| (peer.unit, peer.heard_ms)));
+        let mut failed = Vec::from_iter(failed.map(|peer| (peer.unit, peer.heard_ms)));
+        if failed.is_empty() && context.now_ms >= self.check_ms {
+            self.check_ms = context.now_ms + CHECK_INTERVAL_MS;
+            failed = list_unresponsive(context);
+        }
         let Some(failure_ms) = failed.iter().map(|(_, heard_ms)| *heard_ms).min() else {
             return;
         };
@@ -41,7 +54,9 @@ impl Failover {
         }
         tracing::debug!(units = ?replaced.1, silence_ms = context.now_ms - failure_ms, "forwarders failed");
         for round in round.saturating_sub(1)..=round + 1 {
-            (context.selector).replace_forwarders(round, &replaced.1, std::iter::empty());
+            if (replaced.1.iter()).any(|unit| context.selector.is_forwarder(*unit, round)) {
+                (context.selector).replace_forwarders(round, &replaced.1, std::iter::empty());
+            }
         }
         self.replaced = replaced;
         let missed = context.store.iter_live().filter(|(item, live)| {
@@ -54,6 +69,46 @@ impl Failover {
             context.push_item(id, false);
         }
     }
+}
+
+/// Returns the forwarders in range that have sent no frame since a bundle of their round reached them,
+/// each with the time at which this node got that. A jammer takes a frame at all listeners or at none.
+fn list_unresponsive(context: &Context) -> Vec<(UnitId, Ms)> {
+    if !context.is_drone() || !context.has_headroom() {
+        return Vec::new();
+    }
+    let (selector, activity) = (&context.selector, &context.activity);
+    let is_linked = |first: UnitId, second: UnitId| {
+        first != second
+            && selector
+                .topology
+                .is_linked(first.to_index(), second.to_index())
+    };
+    let last_ms =
+        activity.overheard_ms - RESPONSE_TIMEOUT_MS - RESPONSE_DELAY_COUNT * context.peers.delay_ms;
+    let bundles = context.store.iter_live().filter(|(item, live)| {
+        !live.units.is_empty()
+            && context.timing.is_global_slot(live.slot)
+            && item.received_ms.max(activity.silence_end_ms) <= last_ms
+    });
+    let mut units = Vec::new();
+    for (item, live) in bundles {
+        for unit in selector.iter_forwarders(context.timing.to_round(live.slot)) {
+            let heard_ms = context.peers.get(unit).map_or(NEVER, |peer| peer.heard_ms);
+            let is_unanswered = |&(sender, sent_ms): &(UnitId, Ms)| {
+                heard_ms < sent_ms && sent_ms <= last_ms && is_linked(sender, unit)
+            };
+            if item.copies.iter().all(|(sender, _)| *sender != unit)
+                && item.copies.iter().any(is_unanswered)
+                && is_linked(context.get_own_unit(), unit)
+            {
+                units.push((unit, item.received_ms));
+            }
+        }
+    }
+    units.sort_unstable();
+    units.dedup_by_key(|(unit, _)| *unit);
+    units
 }
 
 /// Returns whether `peer` is a long-range forwarder of consecutive rounds, and silent while other units are heard.
@@ -82,17 +137,19 @@ pub fn has_forwarder_failed(
 
 #[cfg(test)]
 mod tests {
+    use firemesh_types::UnitKind;
+
     use super::*;
     use crate::state::store::LiveItem;
-    use crate::testing::{ITEM_ID, SLOT, create_context, set_slot_age};
+    use crate::testing::{ITEM_ID, SLOT, create_context_of_kind, set_slot_age};
     use crate::view::NodeState;
     use crate::wire::broadcast::Broadcast;
 
     const FORWARDER: UnitId = UnitId(1);
 
-    /// Returns a repeater that alone can replace `MEMBER`, which was last heard at the start of `SLOT`. It holds a bundle.
+    /// Returns a repeater that alone can replace `FORWARDER`, which was last heard at the start of `SLOT`. It holds a bundle.
     fn create_standby() -> NodeState {
-        let (mut context, _) = create_context(SLOT);
+        let (mut context, _) = create_context_of_kind(SLOT, UnitKind::Repeater);
         let (now_ms, round) = (context.now_ms, context.get_round());
         (context.selector).advance(SLOT, &context.replica.directory, [0; 2], false);
         let topology = &mut context.selector.topology;
@@ -138,6 +195,34 @@ mod tests {
                 context.outbox.is_queued(ITEM_ID),
                 expected,
                 "silence_ms = {silence_ms}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_forwarder_that_sends_no_frame_after_a_bundle_is_replaced_sooner() {
+        // The silence, when a neighbour of the forwarder sent the bundle, and the wait for the air.
+        for (silence_ms, sent_ms, delay_ms, expected) in [
+            (350, 10, 0.0, true),
+            (250, 10, 0.0, false),
+            (350, -10, 0.0, false),
+            (350, 10, 200.0, false),
+        ] {
+            let mut context = create_standby();
+            let now_ms = context.now_ms;
+            context
+                .store
+                .count_copy(now_ms + sent_ms, ITEM_ID, UnitId(2));
+            for slot in SLOT - 4..SLOT {
+                (context.load).update_signing_interval(slot, now_ms, delay_ms, Vec::new(), false);
+            }
+            set_slot_age(&mut context, silence_ms);
+            context.activity.overheard_ms = context.now_ms;
+            Failover::default().poll(&mut context.narrow());
+            assert_eq!(
+                context.outbox.is_queued(ITEM_ID),
+                expected,
+                "silence_ms = {silence_ms}, sent_ms = {sent_ms}, delay_ms = {delay_ms}"
             );
         }
     }

@@ -165,7 +165,8 @@ impl LinkReporter {
     }
 
     /// Call it with each new forwarder set. A node whose picture is out of date does not act on its forwarder set.
-    pub fn correct_own_role(&self, context: &mut Context) {
+    /// Returns whether the picture is complete.
+    pub fn correct_own_role(&self, context: &mut Context) -> bool {
         let (overheard, round) = (self.list_overheard(context), context.get_round());
         let joined_ms = context.now_ms - context.joined_ms;
         let fresh = overheard
@@ -198,6 +199,7 @@ impl LinkReporter {
                 unlocated_drones.iter().filter(is_earlier).count() < UNLOCATED_FORWARDER_COUNT
             });
         }
+        is_complete
     }
 
     /// Call it once in each slot. If no bundle brings the runs of a neighbour, the forwarder set lacks this link.

@@ -3,6 +3,7 @@
 pub mod acknowledger;
 pub mod adopter;
 pub mod allowances;
+mod announcer;
 pub mod collector;
 pub mod decoder;
 pub mod early_copies;
@@ -13,5 +14,6 @@ pub mod local_scope;
 pub mod origin;
 pub mod pruner;
 pub mod puller;
+pub mod set_agreement;
 mod tagger;
 pub mod transmitter;

@@ -486,8 +486,7 @@ impl OwnRun {
             true => SPARSE_EXTENSION_MS,
             false => self.signed_age_ms + 3 * context.peers.get_latency_ms(),
         };
-        excess_ms >= MAX_UPLINK_EXTENSION_MS
-            || excess_ms >= extension_ms && !context.is_picture_fresh()
+        excess_ms >= MAX_UPLINK_EXTENSION_MS || excess_ms >= extension_ms && !may_retry(context)
     }
 
     /// Returns when it ends, at the earliest.
@@ -522,14 +521,19 @@ impl OwnRun {
     }
 }
 
-/// Returns whether few other origins can be in a timeout: frames have arrived since `sent_ms`, and runs are on time.
+/// Returns whether a repeat without evidence fits the channel, on which frames have arrived since `sent_ms`.
 fn may_repeat_blindly(context: &Context, sent_ms: Ms) -> bool {
     context.load.get_blind_interval_ms()
         <= INDEPENDENT_INTERVAL_MS * Ms::from(MAX_UPLINK_COPY_COUNT)
         || context.peers.heard_ms > sent_ms
             && (context.link.radio.profile.has_send_reports
                 || context.load.congestion < MAX_BLIND_CONGESTION)
-            && context.is_picture_fresh()
+            && may_retry(context)
+}
+
+/// Returns whether few other origins are retrying, or the channel has room for all that are.
+fn may_retry(context: &Context) -> bool {
+    context.has_headroom() || context.is_picture_fresh()
 }
 
 fn draw_timeout_ms(context: &mut Context) -> Ms {

@@ -17,6 +17,7 @@ use crate::define_context;
 use crate::parameters::*;
 use crate::state::outbox::Outgoing;
 use crate::tasks::acknowledger::choose_acknowledgers;
+use crate::tasks::announcer::Announcer;
 use crate::tasks::collector::Collector;
 use crate::tasks::early_copies::EarlyCopies;
 use crate::tasks::feedback::{Feedback, needs_probes, take_receipts};
@@ -57,6 +58,7 @@ pub struct Transmitter {
     /// When a record was last sent, or none waited.
     record_wait_start_ms: Ms,
     digest_due_ms: Ms,
+    announcer: Announcer,
     feedback: Feedback,
     early_copies: EarlyCopies,
     /// When the last signed broadcast was sent.
@@ -105,6 +107,7 @@ impl Default for Transmitter {
             reserved_record_ms: NEVER,
             record_wait_start_ms: NEVER,
             digest_due_ms: NEVER,
+            announcer: Announcer::default(),
             feedback: Feedback::default(),
             early_copies: EarlyCopies::default(),
             signed_ms: NEVER,
@@ -166,6 +169,9 @@ impl Transmitter {
             && context.outbox.generations.is_empty()
         {
             return;
+        }
+        if let Some(due_ms) = self.announcer.find_due_ms(&mut context.narrow()) {
+            self.digest_due_ms = self.digest_due_ms.min(due_ms);
         }
         let is_radio_free = context.is_due(context.link.radio.backlog.get_empty_ms());
         // A poll that waited for the data before it would delay the repeats of many origins.
@@ -466,8 +472,16 @@ impl Transmitter {
         let digest = is_digest_due
             .then(|| make_digest(context, room))
             .filter(|digest| digest.estimate_length() <= room);
+        let (mut proposal, mut is_announcement) = (None, false);
         if let Some(digest) = &digest {
             room -= digest.estimate_length();
+            if let Some(next) = context.selector.get_proposal(context.get_round() + 1)
+                && let Some(remaining) = room.checked_sub(next.encode().len())
+                && parity.is_none()
+            {
+                (proposal, room) = (Some(next.clone()), remaining);
+                is_announcement = self.announcer.count_frame(&context.narrow());
+            }
             let interval_ms = get_digest_interval_ms(context);
             self.digest_due_ms = now_ms
                 + context
@@ -507,7 +521,8 @@ impl Transmitter {
                 context.load.get_coded_payload() / SYMBOL_BYTES,
             ),
             receipts,
-            is_probe: needs_probes(&context.narrow()),
+            is_probe: is_announcement || needs_probes(&context.narrow()),
+            proposal,
             polls,
             acknowledgers: is_live
                 .and_then(|_| choose_acknowledgers(&context.narrow(), link_reporter)),

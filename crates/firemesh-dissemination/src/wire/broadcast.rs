@@ -18,6 +18,7 @@ use firemesh_types::{Slot, UnitId, UnixMs};
 
 use crate::wire::parity::{MAX_WINDOW_ITEM_COUNT, Parity, SYMBOL_BYTES};
 use crate::wire::poll::Poll;
+use crate::wire::proposal::Proposal;
 
 /// The most that a frame takes besides its tags, digest, items and parity.
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + Stamp::BYTES + 1 + 16 + SIGNATURE_BYTES;
@@ -67,6 +68,8 @@ pub struct Broadcast<'a> {
     pub digest: Option<Digest>,
     pub items: Vec<&'a [u8]>,
     pub parity: Option<Parity>,
+    /// It takes the place of the parity's symbols, so a frame has one of the two at most.
+    pub proposal: Option<Proposal>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -234,7 +237,10 @@ impl<'a> Broadcast<'a> {
         });
         frame.extend(writer.finish());
         self.items.iter().for_each(|item| frame.extend(*item));
-        frame.extend(self.parity.iter().flat_map(|parity| &parity.symbols));
+        match &self.parity {
+            Some(parity) => frame.extend(&parity.symbols),
+            None => frame.extend(self.proposal.iter().flat_map(Proposal::encode)),
+        }
         frame
     }
 
@@ -313,8 +319,9 @@ impl<'a> Broadcast<'a> {
             Some(parity) if remainder.len().is_multiple_of(SYMBOL_BYTES) => {
                 (parity.seed, parity.symbols) = (stamp.sequence, remainder.to_vec());
             }
+            Some(_) => return None,
             None if remainder.is_empty() => {}
-            _ => return None,
+            None => broadcast.proposal = Some(Proposal::decode(remainder)?),
         }
         Some(broadcast)
     }

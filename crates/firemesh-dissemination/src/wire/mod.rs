@@ -4,5 +4,6 @@ pub mod broadcast;
 pub mod item;
 pub mod parity;
 pub mod poll;
+pub mod proposal;
 pub mod request;
 pub mod uplink;

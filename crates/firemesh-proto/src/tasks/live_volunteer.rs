@@ -62,7 +62,11 @@ impl Contention {
     }
 
     pub fn volunteer(&mut self, context: &mut Context) {
+        // A new node has no earlier delays to compare, so a standing queue reads as none.
+        let is_congestion_unknown =
+            context.load.is_fleet_large() && context.now_ms - context.joined_ms < JOIN_MS;
         if !context.is_advertising()
+            && !is_congestion_unknown
             && context.load.congestion < MAX_VOLUNTEER_CONGESTION
             && self.is_won(context, 0)
             && context.try_spend_share(

@@ -6,6 +6,7 @@ use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, OVERHEAD_BYTES,
 use firemesh_dissemination::wire::item::{Item, NoticeKind, encode_fragments, encode_notice};
 use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_dissemination::wire::poll::Poll;
+use firemesh_dissemination::wire::proposal::{MAJORITY_RANK, MAX_FORWARDER_COUNT, Proposal};
 use firemesh_dissemination::wire::request::{Envelope, Request};
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::acknowledgement::{decode_acknowledgement, encode_acknowledgement};
@@ -89,6 +90,16 @@ prop_compose! {
 }
 
 prop_compose! {
+    fn generate_proposal()(
+        forwarders in proptest::collection::btree_set(generate_unit(), 1..=MAX_FORWARDER_COUNT),
+        rank in 0..=MAJORITY_RANK,
+        vote: Option<u8>,
+    ) -> Proposal {
+        Proposal { forwarders: forwarders.into_iter().collect(), rank, vote }
+    }
+}
+
+prop_compose! {
     fn generate_broadcast()(
         duty_mask in 0..16u8,
         signing_interval in 1..=8u8,
@@ -99,6 +110,7 @@ prop_compose! {
         acknowledgers: Option<[u8; 4]>,
         digest in option::of(generate_digest()),
         parity in option::of(generate_parity()),
+        proposal in option::of(generate_proposal()),
     ) -> Broadcast<'static> {
         Broadcast {
             time_ms: NOW_MS,
@@ -113,6 +125,7 @@ prop_compose! {
             sensor_reports,
             acknowledgers,
             digest,
+            proposal: proposal.filter(|_| parity.is_none()),
             parity,
             ..Broadcast::default()
         }

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use firemesh_dissemination::wire::broadcast::Broadcast;
+use firemesh_dissemination::wire::proposal::{MAJORITY_RANK, Proposal};
 use firemesh_proto::Output;
 use firemesh_sync::Collection;
 use firemesh_types::{FrameType, UnitId};
@@ -51,6 +52,9 @@ impl Blackhole {
             ..broadcast
         };
         claim_to_be_sending(&mut broadcast);
+        if let Some(proposal) = &mut broadcast.proposal {
+            nominate_unit(proposal, context.boot.identity.certificate.key.unit);
+        }
         acknowledge_units(&mut broadcast, &context.situation.honest_neighbours);
         let tagged_units = list_tagged_units(context, tags);
         Some((
@@ -59,6 +63,16 @@ impl Blackhole {
             FrameType::Digest,
         ))
     }
+}
+
+/// Makes `proposal` a different set that outranks every other and has `unit`, and votes against the majority.
+fn nominate_unit(proposal: &mut Proposal, unit: UnitId) {
+    proposal.forwarders.pop();
+    proposal.forwarders.push(unit);
+    proposal.forwarders.sort_unstable();
+    proposal.forwarders.dedup();
+    proposal.rank = MAJORITY_RANK;
+    proposal.vote = Some(!proposal.vote.unwrap_or_default());
 }
 
 /// Adds `units` to each poll.

@@ -42,6 +42,9 @@ const IDLE_STEP_MS: Ms = 125;
 const BUSY_STEP_MS: Ms = 333;
 const SCARCE_STEP_MS: Ms = 625;
 const BACKGROUND_STEP_MS: Ms = 1500;
+/// Above this congestion, notices are published in one round of this many. No load stops the audit.
+const OVERLOAD_CONGESTION: f64 = 2.0;
+const OVERLOAD_ROUND_COUNT: u64 = 8;
 /// How often a notice that no neighbour lists is published. The audit finds its subject again.
 const MAX_PUBLICATION_COUNT: u8 = 4;
 
@@ -249,9 +252,13 @@ pub fn is_airtime_idle(context: &Context) -> bool {
     context.load.idle_share > 0.0 && !context.load.is_slow() && !is_airtime_scarce(context)
 }
 
-/// In a blackout or at a start no notice would delay the others. In a heal, positions go first.
+/// In a blackout or at a start no notice would delay the others. In a heal, positions go first. So they do in a
+/// large fleet's overload, in which notices cross too few hops to space each other.
 pub fn is_paused(context: &Context) -> bool {
     context.now_ms - context.peers.heard_ms >= ROUND_MS
+        || context.load.is_fleet_large()
+            && context.load.get_peak_congestion() > OVERLOAD_CONGESTION
+            && !context.get_round().is_multiple_of(OVERLOAD_ROUND_COUNT)
         || context.now_ms - context.joined_ms < JOIN_MS
         || context.convergence.is_active(context.now_ms)
             && (context.load.is_scarce() || context.is_congested())
