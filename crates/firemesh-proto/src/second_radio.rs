@@ -101,6 +101,9 @@ impl DualRadioNode {
                 // The second node stores no history to exchange.
                 Output::BackhaulPeer(id, _) if id.is_internal() => {}
                 output if link == LinkId::PRIMARY => outputs.push(output),
+                Output::Load(file) => {
+                    self.pass_input(now, link, Input::Loaded { file, bytes: &[] }, outputs)
+                }
                 output => outputs.extend(convert_second_output(output)),
             }
         }

@@ -1,18 +1,20 @@
-//! The verified bundles of the node's last 30 minutes of operation, in memory and on disk. Encoded,
-//! they take 7 kB a second for 600 units.
+//! The verified bundles of the node's last 30 minutes of operation, which are on disk. Encoded, they
+//! take 7 kB a second for 600 units. Those that do not fit in memory are reloaded for each comparison.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use firemesh_log::archive::TimeMark;
-use firemesh_log::{Bundle, BundleHeader, Run, SimulationCache, archive, decode_bundle_header};
+use firemesh_log::{Bundle, BundleHeader, Run, archive, decode_bundle_header};
 use firemesh_types::{KeyId, Slot, UnitId};
 
 use crate::coverage_index::CoverageIndex;
 use crate::directory::Directory;
+use crate::history_cache::HistoryCache;
 use crate::item::encode_bundle_item;
 use crate::parameters::*;
+use crate::reload_queue::{ReloadQueue, ReloadReason, ReloadRequest};
 use crate::timing::Timing;
 use crate::{Output, StateFile};
 
@@ -21,11 +23,12 @@ pub struct History {
     /// Earlier bundles have expired.
     pub oldest_slot: Slot,
     pub(crate) timing: Timing,
-    /// Bundle items by slot.
-    items: BTreeMap<Slot, Vec<Arc<[u8]>>>,
-    byte_count: usize,
+    cache: HistoryCache,
+    reloads: ReloadQueue,
     /// Each file is named by the slot in which it was begun.
     segments: BTreeSet<Slot>,
+    /// The slots of each file's bundles lie in this range.
+    segment_slots: BTreeMap<Slot, Range<Slot>>,
     open_segment: Option<Slot>,
     /// The files from before a jump back, until they are marked.
     suspended_segments: Option<BTreeSet<Slot>>,
@@ -33,7 +36,9 @@ pub struct History {
     stored_heads: BTreeMap<UnitId, (Slot, Arc<[u8]>)>,
     /// The files of earlier boots that are still to be read, oldest first.
     unread: Vec<Slot>,
-    is_reading: bool,
+    /// The file of an earlier boot that is being read, and the one that is being reloaded.
+    read_segment: Option<Slot>,
+    reloaded_segment: Option<Slot>,
     has_stored_bundles: bool,
     /// The last boot may have ended before it dealt with the gaps that closed from this slot on.
     unsearched_slot: Slot,
@@ -48,20 +53,22 @@ impl History {
                 .saturating_sub(timing.count_slots(SEARCH_TIMEOUT_MS)),
             oldest_slot: 0,
             timing,
-            items: BTreeMap::new(),
-            byte_count: 0,
+            cache: HistoryCache::default(),
+            reloads: ReloadQueue::default(),
+            segment_slots: BTreeMap::new(),
             unread: segments.iter().copied().collect(),
             suspended_segments: None,
             stored_heads: BTreeMap::new(),
             segments,
             open_segment: None,
-            is_reading: false,
+            read_segment: None,
+            reloaded_segment: None,
             has_stored_bundles: false,
         }
     }
 
     pub fn is_loaded(&self) -> bool {
-        self.unread.is_empty() && !self.is_reading
+        self.unread.is_empty() && self.read_segment.is_none()
     }
 
     /// Returns whether a bundle of an earlier boot has been read.
@@ -69,10 +76,10 @@ impl History {
         self.has_stored_bundles
     }
 
-    /// Returns the encoded bundles of `slots`, oldest first. Those from disk are not verified.
+    /// Returns the encoded bundles of `slots` that are in memory, oldest first. Those from disk are not verified.
     pub fn iter_bundles(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = &[u8]> {
-        self.items
-            .range(slots)
+        self.cache
+            .iter_slots(slots)
             .flat_map(|(_, items)| items)
             .map(|item| &item[1..])
     }
@@ -88,14 +95,67 @@ impl History {
         })
     }
 
-    /// Returns those of `slots` that have a bundle.
+    /// Returns those of `slots` that have a bundle, in memory or not.
     pub fn iter_slots(&self, slots: Range<Slot>) -> impl DoubleEndedIterator<Item = Slot> {
         let slots = slots.start..slots.end.max(slots.start);
-        self.items.range(slots).map(|(slot, _)| *slot)
+        self.cache.iter_slots(slots).map(|(slot, _)| *slot)
     }
 
     pub fn has_slot(&self, slot: Slot) -> bool {
-        self.items.contains_key(&slot)
+        self.cache.iter_slots(slot..=slot).next().is_some()
+    }
+
+    /// The bundles of earlier slots are in memory only after a reload.
+    pub fn get_first_resident_slot(&self) -> Slot {
+        self.cache.get_first_resident_slot()
+    }
+
+    /// Has the evicted bundles of `slots` read that have one of `units`, or any unit for `None`.
+    /// Does nothing if there are none. `slots` must be sorted by their starts.
+    pub fn request_reload(
+        &mut self,
+        slots: impl IntoIterator<Item = Range<Slot>>,
+        units: Option<impl IntoIterator<Item = UnitId>>,
+        make_reason: impl FnOnce() -> ReloadReason,
+    ) {
+        let (end, mut evicted) = (self.get_first_resident_slot(), Vec::<Range<Slot>>::new());
+        for range in slots.into_iter().take_while(|range| range.start < end) {
+            match evicted.last_mut().filter(|last| range.start <= last.end) {
+                Some(last) => last.end = last.end.max(range.end.min(end)),
+                None => evicted.push(range.start..range.end.min(end)),
+            }
+        }
+        if evicted.is_empty() {
+            return;
+        }
+        let mut request = ReloadRequest {
+            reason: make_reason(),
+            slots: evicted,
+            units: units.map(|units| Vec::from_iter(BTreeSet::from_iter(units))),
+            segments: BTreeSet::new(),
+        };
+        let files =
+            (self.segment_slots.iter()).filter(|(_, slots)| request.has_slot((*slots).clone()));
+        request.segments = files.map(|(segment, _)| *segment).collect();
+        if !request.segments.is_empty() {
+            self.reloads.add_request(request);
+        }
+    }
+
+    pub fn has_reload_request(&self) -> bool {
+        !self.reloads.is_empty()
+    }
+
+    /// Returns the reason of a request whose bundles are now in memory. Otherwise reads the next file.
+    pub fn poll_reloads(&mut self, outputs: &mut Vec<Output>) -> Option<ReloadReason> {
+        let reason = self.reloads.take_finished();
+        if reason.is_none() && self.is_loaded() && self.reloaded_segment.is_none() {
+            self.reloaded_segment = self.reloads.get_next_segment();
+            outputs.extend(
+                (self.reloaded_segment).map(|segment| Output::Load(StateFile::History(segment))),
+            );
+        }
+        reason
     }
 
     /// Only a bundle that `is_live` shows that its units have returned. A hole of under two
@@ -127,7 +187,7 @@ impl History {
         outputs: &mut Vec<Output>,
     ) {
         self.append_to_segment(current_slot, &item[1..], outputs);
-        self.insert_item(slot, item.clone());
+        self.insert_item(self.open_segment, slot, item.clone());
     }
 
     /// Writes a bundle to disk only, so that it does not count as one that the mesh has carried.
@@ -158,16 +218,20 @@ impl History {
 
     /// Reads the files of earlier boots one at a time, newest first.
     pub fn request_segment(&mut self, outputs: &mut Vec<Output>) {
-        if !self.is_reading
+        if self.read_segment.is_none()
             && let Some(segment) = self.unread.pop()
         {
-            self.is_reading = true;
+            self.read_segment = Some(segment);
             outputs.push(Output::Load(StateFile::History(segment)));
         }
     }
 
+    /// Takes the answer to an [`Output::Load`].
     pub fn add_segment(&mut self, file: &[u8]) {
-        self.is_reading = false;
+        if let Some(segment) = self.reloaded_segment.take() {
+            return self.reload_bundles(segment, file);
+        }
+        let segment = self.read_segment.take();
         let is_abandoned = !archive::split_time_marks(file).1.is_empty();
         for bytes in archive::read_entries(file).into_iter().flatten() {
             if let Some(BundleHeader { slot, keys, .. }) = decode_bundle_header(bytes) {
@@ -184,10 +248,22 @@ impl History {
                         slot >= self.unsearched_slot,
                     );
                 }
-                self.insert_item(slot, item);
+                self.insert_item(segment, slot, item);
                 self.has_stored_bundles = true;
             }
         }
+    }
+
+    fn reload_bundles(&mut self, segment: Slot, file: &[u8]) {
+        for bytes in archive::read_entries(file).into_iter().flatten() {
+            if let Some(header) = decode_bundle_header(bytes)
+                && header.slot < self.get_first_resident_slot()
+                && self.reloads.is_requested(segment, &header)
+            {
+                (self.cache).insert_item(header.slot, encode_bundle_item(bytes).into());
+            }
+        }
+        self.reloads.finish_segment(segment);
     }
 
     /// Returns each unit's newest bundle item of the earlier boots, with its slot.
@@ -203,19 +279,14 @@ impl History {
             && let Some(&segment) = self.segments.first().filter(|first| **first < oldest_slot)
         {
             self.segments.remove(&segment);
+            self.segment_slots.remove(&segment);
             outputs.push(Output::Remove(StateFile::History(segment)));
         }
         let first_segment = self.segments.first().copied().unwrap_or(Slot::MAX);
         self.oldest_slot =
             oldest_slot.min(first_segment.saturating_sub(self.timing.count_slots(LIVE_MS)));
         self.coverage.remove_before(self.oldest_slot);
-        while self
-            .items
-            .first_key_value()
-            .is_some_and(|(slot, _)| *slot < self.oldest_slot)
-        {
-            self.remove_oldest_slot();
-        }
+        self.cache.remove_slots(..self.oldest_slot);
     }
 
     /// Removes the bundles and files from `first_slot` on, which are of a time that was ahead.
@@ -226,8 +297,8 @@ impl History {
         outputs: &mut Vec<Output>,
     ) {
         self.coverage.remove_from(first_slot);
-        let items = self.items.split_off(&first_slot).into_values().flatten();
-        self.byte_count -= items.map(|item| item.len()).sum::<usize>();
+        self.cache.remove_slots(first_slot..);
+        self.segment_slots.split_off(&first_slot);
         self.unread.retain(|segment| *segment < first_slot);
         self.open_segment.take_if(|segment| *segment >= first_slot);
         // A later file may take the name.
@@ -289,20 +360,13 @@ impl History {
         self.open_segment = None;
     }
 
-    fn insert_item(&mut self, slot: Slot, item: Arc<[u8]>) {
-        // Simulated nodes share one copy.
-        static ITEMS: SimulationCache<Arc<[u8]>, Arc<[u8]>> = SimulationCache::new(1 << 13);
-        let item = ITEMS.get_or_compute(|| item.clone(), || item.clone());
-        self.byte_count += item.len();
-        self.items.entry(slot).or_default().push(item);
-        while self.byte_count > MAX_HISTORY_BYTES {
-            self.remove_oldest_slot();
+    /// `segment` is the file that has the item.
+    fn insert_item(&mut self, segment: Option<Slot>, slot: Slot, item: Arc<[u8]>) {
+        if let Some(segment) = segment {
+            let slots = self.segment_slots.entry(segment).or_insert(slot..slot);
+            *slots = slots.start.min(slot)..slots.end.max(slot.saturating_add(1));
         }
-    }
-
-    fn remove_oldest_slot(&mut self) {
-        let (_, items) = self.items.pop_first().unwrap_or_default();
-        self.byte_count -= items.iter().map(|item| item.len()).sum::<usize>();
+        self.cache.insert_item(slot, item);
     }
 }
 

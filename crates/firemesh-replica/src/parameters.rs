@@ -8,7 +8,6 @@ pub const LIVE_MS: Ms = 2600;
 /// A head this old is reconciled like a record.
 pub const SILENCE_MS: Ms = 5000;
 pub const HISTORY_MS: Ms = 31 * 60_000;
-pub(crate) const MAX_HISTORY_BYTES: usize = 18 << 20;
 pub const HISTORY_SEGMENT_MS: Ms = 10_000;
 /// Beyond this many intervals of one unit, its oldest gap is forgotten.
 pub(crate) const MAX_INTERVAL_COUNT: usize = 32;

@@ -219,6 +219,23 @@ fn fork_is_marked_after_a_one_way_contact_on_a_busy_channel() {
     assert_marked_after_heal(&mut mesh, 0..10);
 }
 
+/// From about 750 units, the bundles of 30 minutes do not fit in memory.
+#[test]
+fn fork_is_marked_when_both_branches_are_only_on_disk() {
+    for mesh in [Mesh::start(10), start_busy_mesh(10)] {
+        let mut mesh = add_fork(mesh, 7..10);
+        let slot = mesh.authority.incident().to_slot(mesh.get_unix_ms()) - 1;
+        for index in 1..10 {
+            // A node does not audit its own key.
+            let mut padded = sign_bundle(&mesh, index..index + 1, slot, true);
+            padded.resize(60_000, 0);
+            (0..320).for_each(|_| mesh.add_to_history(index, &padded));
+        }
+        mesh.kill_node(FORKED_INDEX);
+        assert_marked_after_heal(&mut mesh, 0..10);
+    }
+}
+
 /// Known issue "Evidence that is gone".
 #[test]
 #[should_panic(expected = "the fork is not marked")]

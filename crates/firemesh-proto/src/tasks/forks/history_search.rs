@@ -1,11 +1,12 @@
 //! Finds the held runs that share slots with other runs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use firemesh_dissemination::view::parts::{Outputs, Random, Replica};
 use firemesh_dissemination::view::{Reads, View, Writes};
 use firemesh_log::{Bundle, MAX_RUN_LENGTH, Run, decode_bundle_header, is_conflict};
+use firemesh_replica::reload_queue::ReloadReason;
 use firemesh_types::{KeyId, Slot};
 
 use super::Context;
@@ -25,6 +26,11 @@ pub fn is_audited(context: &Context, key: KeyId) -> bool {
         && !directory.is_thinned(key.unit)
 }
 
+/// Returns the slots in which a run that overlaps `span` can end.
+pub fn get_overlap_slots(span: &RunSpan) -> Range<Slot> {
+    span.first_slot..span.last_slot.saturating_add(MAX_RUN_LENGTH as Slot)
+}
+
 /// Calls `visit` with each span, the held runs that overlap it up to the first that reaches its last
 /// slot, and their encoded bundles. It decodes a bundle once at most.
 pub fn visit_overlapping_runs<'a>(
@@ -34,13 +40,12 @@ pub fn visit_overlapping_runs<'a>(
 ) {
     let mut pending = BTreeMap::<KeyId, Vec<RunSpan>>::new();
     let mut slots = BTreeSet::new();
-    let get_max_slot = |span: &RunSpan| span.last_slot.saturating_add(MAX_RUN_LENGTH as Slot - 1);
     for span in spans {
         pending.entry(span.key).or_default().push(span);
-        slots.extend(span.first_slot..=get_max_slot(&span));
+        slots.extend(get_overlap_slots(&span));
     }
     for slot in slots {
-        let is_near = |span: &RunSpan| (span.first_slot..=get_max_slot(span)).contains(&slot);
+        let is_near = |span: &RunSpan| get_overlap_slots(span).contains(&slot);
         let is_pending = |key| (pending.get(&key)).is_some_and(|spans| spans.iter().any(is_near));
         let mut found_keys = Vec::new();
         for (bytes, bundle) in find_bundles(context, slot..=slot, is_pending) {
@@ -66,20 +71,29 @@ pub fn visit_overlapping_runs<'a>(
     }
 }
 
-/// Proves each conflict between `bundle`, which need not be verified, and the history.
+/// Proves each conflict between `bundle`, which need not be verified, and the history. With evicted
+/// bundles, that happens once they are reloaded.
 pub fn compare_with_history(
     context: &mut View<impl Writes<Outputs> + Writes<Random> + Writes<Replica>>,
     bundle: &Bundle,
     encoded: &[u8],
 ) {
-    let first_updates = bundle.runs().iter().map(|run| run.updates[0].update());
-    let first_slot = first_updates
-        .map(|update| {
-            let link_slot = update.previous.map_or(update.slot, |link| link.slot);
-            link_slot.max(update.slot.saturating_sub(MAX_LINK_SLOT_COUNT))
-        })
-        .min();
-    let slots = first_slot.unwrap_or(0)..=bundle.slot().saturating_add(MAX_RUN_LENGTH as Slot - 1);
+    compare_with_memory(context, bundle, encoded);
+    let slots = get_conflict_slots(bundle);
+    context.replica.history.request_reload(
+        std::iter::once(*slots.start()..slots.end().saturating_add(1)),
+        Some(bundle.runs().iter().map(|run| run.certificate.key.unit)),
+        || ReloadReason::Bundle(encoded.into()),
+    );
+}
+
+/// As `compare_with_history`, for the bundles that are in memory.
+pub fn compare_with_memory(
+    context: &mut View<impl Writes<Outputs> + Writes<Random> + Writes<Replica>>,
+    bundle: &Bundle,
+    encoded: &[u8],
+) {
+    let slots = get_conflict_slots(bundle);
     let mut conflicts = Vec::new();
     for (bytes, held) in find_bundles(context, slots, |key| bundle.find_run(key).is_some()) {
         for run in bundle.runs() {
@@ -98,6 +112,18 @@ pub fn compare_with_history(
             break;
         }
     }
+}
+
+/// Returns the slots in which a run that conflicts with one of `bundle` can end.
+fn get_conflict_slots(bundle: &Bundle) -> RangeInclusive<Slot> {
+    let first_updates = bundle.runs().iter().map(|run| run.updates[0].update());
+    let first_slot = first_updates
+        .map(|update| {
+            let link_slot = update.previous.map_or(update.slot, |link| link.slot);
+            link_slot.max(update.slot.saturating_sub(MAX_LINK_SLOT_COUNT))
+        })
+        .min();
+    first_slot.unwrap_or(0)..=bundle.slot().saturating_add(MAX_RUN_LENGTH as Slot - 1)
 }
 
 /// Returns the held bundles of `slots` that have an expected key.

@@ -7,7 +7,8 @@ use firemesh_dissemination::rounds::RoundTiming;
 use firemesh_dissemination::wire::item::{Notice, NoticeKind};
 use firemesh_log::decode_bundle_header;
 use firemesh_replica::coverage::{Coverage, RangeCounter};
-use firemesh_types::Slot;
+use firemesh_replica::reload_queue::ReloadReason;
+use firemesh_types::{Slot, UnitId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -40,6 +41,8 @@ const MAX_SMALL_OVERLAP: usize = 8;
 const OVERLAP_RATIO: usize = 16;
 /// The most runs that an inventory with a list makes urgent, unless airtime is scarce.
 const MAX_URGENT_RUN_COUNT: usize = 256;
+/// An inventory of evicted slots covers this time, whose bundles fill a list in a fleet that large.
+const RELOADED_INVENTORY_MS: Ms = 10_000;
 const MAX_RUN_SLOT_COUNT: Slot = firemesh_log::MAX_RUN_LENGTH as Slot;
 
 #[derive(Default)]
@@ -70,8 +73,29 @@ impl InventorySchedule {
         let round = context.get_round();
         if std::mem::replace(&mut self.round, round) != round
             && let Some(slots) = self.choose_slots(context).filter(|_| !is_paused(context))
-            && let Some(inventory) = make_listed_inventory(context, slots)
         {
+            let history = &mut context.replica.history;
+            let first_slot = history.get_first_resident_slot();
+            if slots.end > first_slot {
+                let slots = slots.start.max(first_slot)..slots.end;
+                return self.publish_inventory(context, notices, slots);
+            }
+            let slot_count = context.timing.count_slots(RELOADED_INVENTORY_MS);
+            let slots = slots.start.max(slots.end.saturating_sub(slot_count))..slots.end;
+            history.request_reload([slots.clone()], None::<[UnitId; 0]>, || {
+                ReloadReason::Inventory(slots)
+            });
+        }
+    }
+
+    /// Publishes as many of the last of `slots` as fit. Their bundles must be in memory.
+    pub fn publish_inventory(
+        &mut self,
+        context: &mut Context,
+        notices: &mut Notices,
+        slots: Range<Slot>,
+    ) {
+        if let Some(inventory) = make_listed_inventory(context, slots) {
             let slots = &inventory.coverage.slots;
             self.unaudited_slots.retain(|slot| !slots.contains(slot));
             notices.publish(context, NoticeKind::Inventory, &inventory.encode());
@@ -116,6 +140,9 @@ impl InventorySchedule {
             return Some(0..end);
         }
         let last = history.iter_slots(0..end).choose(&mut context.rng)?;
+        if last < history.get_first_resident_slot() {
+            return Some(0..last + 1);
+        }
         // A short history then fits as a whole.
         let max_bundle_count = get_max_list_length(context);
         let later = history.iter_slots(last..end).scan(0, |count, slot| {
@@ -208,18 +235,20 @@ impl InventorySchedule {
         }
     }
 
-    /// Returns the held runs of which the author of `inventory` may hold another version, or none.
+    /// Returns the held runs of which the author of `inventory` may hold another version, or none, and
+    /// the slots that may have such runs. `is_repeated` is true after their reload.
     pub fn compare(
         &mut self,
         context: &Context,
         notice: &Notice,
         inventory: &Inventory,
-    ) -> [Request; 2] {
+        is_repeated: bool,
+    ) -> ([Request; 2], Vec<Slot>) {
         let (history, coverage) = (&context.replica.history, &inventory.coverage);
         let overlap = history.coverage.compare_coverage(coverage);
         let is_from_forwarder = (context.selector).is_selected(notice.author, context.get_round());
         let [mut urgent, mut background] = [Vec::new(), Vec::new()];
-        let mut equal_slots = BTreeSet::new();
+        let (mut equal_slots, mut compared_slots) = (BTreeSet::new(), Vec::new());
         // Each held bundle is hashed, so the list counts only if it covers few.
         let max_bundle_count = 2 * get_max_content_length(context);
         let bundles = history.iter_bundles(coverage.slots.start..=coverage.slots.end - 1);
@@ -231,6 +260,7 @@ impl InventorySchedule {
             let unshared_count = own_count + other_count - 2 * shared_count;
             let is_same_side = 2 * shared_count >= own_count;
             if notice.kind == NoticeKind::GapInventory
+                && !is_repeated
                 && shared_count == own_count
                 && unshared_count * OVERLAP_RATIO <= shared_count
             {
@@ -249,6 +279,9 @@ impl InventorySchedule {
             if list.is_some() || is_apart {
                 let own_slots = slot.saturating_sub(history.coverage.margin)..slot + 1;
                 let near_slots = slot.saturating_sub(MAX_RUN_SLOT_COUNT)..slot + MAX_RUN_SLOT_COUNT;
+                if own_slots.clone().any(|slot| overlap[2].count(slot) > 0) {
+                    compared_slots.push(slot);
+                }
                 for run in list_unlisted_runs(context, slot, list) {
                     let is_held = |slots| coverage.has_unit(run.1.unit, slots);
                     // The remaining runs of another side are left to that side's inventories.
@@ -262,7 +295,11 @@ impl InventorySchedule {
         }
         (equal_slots.into_iter()).for_each(|slot| self.count_gap_publication(context.now_ms, slot));
         let is_few = background.len() <= MAX_URGENT_RUN_COUNT && !is_airtime_scarce(context);
-        [(urgent, true), (background, is_few)].map(|(runs, is_urgent)| Request { runs, is_urgent })
+        let requests = [(urgent, true), (background, is_few)];
+        (
+            requests.map(|(runs, is_urgent)| Request { runs, is_urgent }),
+            compared_slots,
+        )
     }
 }
 
@@ -337,6 +374,7 @@ fn make_gap_inventory(context: &mut Context, first: Slot, last: Slot) -> Invento
     let end = (last + 1 + margin).min(context.time.slot.max(last + 1));
     let slots = first.saturating_sub(margin)..end;
     if is_airtime_idle(context)
+        && slots.start >= context.replica.history.get_first_resident_slot()
         && let Some(inventory) = make_listed_inventory(context, slots.clone())
         && inventory.coverage.slots.start <= first
     {

@@ -19,15 +19,19 @@ mod request_log;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
+
 use firemesh_dissemination::context::Received;
 use firemesh_dissemination::define_context;
-use firemesh_dissemination::wire::item::{Notice, NoticeKind};
+use firemesh_dissemination::wire::item::{Item, Notice, NoticeKind};
 use firemesh_replica::item::ItemId;
+use firemesh_replica::reload_queue::ReloadReason;
 use firemesh_types::UnitId;
 
 use self::evidence::EvidenceQueue;
 use self::fingerprints::FingerprintQueue;
 pub use self::history_search::compare_with_history;
+use self::history_search::{compare_with_memory, get_overlap_slots};
 use self::inventories::InventorySchedule;
 use self::notices::Notices;
 use crate::parameters::*;
@@ -41,6 +45,8 @@ define_context! {
 }
 
 const POLL_INTERVAL_MS: Ms = 25;
+/// Between two steps of a reload. Liars can keep a node reading, and the whole history takes 186 steps.
+const RELOAD_INTERVAL_MS: Ms = 10;
 
 #[derive(Default)]
 pub struct ForkAudit {
@@ -52,6 +58,7 @@ pub struct ForkAudit {
     evidence: EvidenceQueue,
     /// When a poll next has anything to do.
     due_ms: Ms,
+    reload_due_ms: Ms,
 }
 
 impl ForkAudit {
@@ -65,6 +72,9 @@ impl ForkAudit {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
+        if context.replica.history.has_reload_request() && context.is_due(self.reload_due_ms) {
+            self.poll_reloads(context);
+        }
         if !context.is_due(self.due_ms) {
             return;
         }
@@ -82,21 +92,41 @@ impl ForkAudit {
 
     /// Acts on a notice and forwards it, if it is authentic and within its author's budget.
     pub fn handle_notice(&mut self, context: &mut Context, notice: &Notice, item: &Received) {
-        if !self.notices.admit(context, notice, item) {
-            return;
+        if self.notices.admit(context, notice, item) {
+            self.act_on_notice(context, notice, Some(&item.bytes));
         }
+    }
+
+    /// With the notice's `item`, this is repeated without it once the evicted bundles that it concerns are reloaded.
+    fn act_on_notice(&mut self, context: &mut Context, notice: &Notice, item: Option<&Arc<[u8]>>) {
         let (notices, fingerprints) = (&mut self.notices, &mut self.fingerprints);
+        let (mut slots, mut units) = (Vec::new(), Vec::new());
         match notice.kind {
             NoticeKind::Inventory | NoticeKind::GapInventory => {
                 if let Some(inventory) = Inventory::decode(notice.content) {
-                    for request in self.inventories.compare(context, notice, &inventory) {
+                    let (requests, compared_slots) =
+                        (self.inventories).compare(context, notice, &inventory, item.is_none());
+                    for request in requests {
                         fingerprints.add_request(context, notices, notice, request);
                     }
+                    slots.extend(compared_slots.into_iter().map(|slot| slot..slot + 1));
+                    let intervals = (0..=u16::MAX)
+                        .map(UnitId)
+                        .zip(&inventory.coverage.intervals);
+                    units.extend(intervals.filter_map(|(unit, held)| held.first().map(|_| unit)));
                 }
             }
             NoticeKind::Fingerprints | NoticeKind::BackgroundFingerprints => {
                 if let Some(published) = Fingerprints::decode(notice.content) {
                     fingerprints.compare(context, notices, &mut self.evidence, notice, &published);
+                    let spans = published
+                        .groups
+                        .iter()
+                        .flat_map(|group| &group.fingerprints);
+                    (slots, units) = spans
+                        .map(|(span, _)| (get_overlap_slots(span), span.key.unit))
+                        .unzip();
+                    slots.sort_by_key(|slots| slots.start);
                 }
             }
             NoticeKind::Evidence | NoticeKind::BackgroundEvidence => {
@@ -107,7 +137,40 @@ impl ForkAudit {
             }
             NoticeKind::NoTime => self.no_time_notices.observe_notice(context.now_ms, notice),
         }
+        if let Some(item) = item {
+            let make_reason = || ReloadReason::Notice(item.clone());
+            (context.replica.history).request_reload(slots, Some(units), make_reason);
+        }
         self.due_ms = context.now_ms;
+    }
+
+    fn poll_reloads(&mut self, context: &mut Context) {
+        match context.replica.history.poll_reloads(context.outputs) {
+            Some(ReloadReason::Bundle(encoded)) => {
+                if let Ok(bundle) = context.decode_bundle(&encoded) {
+                    compare_with_memory(context, &bundle, &encoded);
+                }
+            }
+            Some(ReloadReason::Notice(item)) => {
+                if let Some(Item::Notice(notice)) = Item::decode(&item) {
+                    self.act_on_notice(context, &notice, None);
+                }
+            }
+            Some(ReloadReason::Inventory(slots)) => {
+                // Without the files, an empty list would draw the fingerprints of every run.
+                let history = &context.replica.history;
+                if history
+                    .iter_bundles(slots.start..=slots.end - 1)
+                    .next()
+                    .is_some()
+                {
+                    (self.inventories).publish_inventory(context, &mut self.notices, slots);
+                }
+            }
+            None => {}
+        }
+        self.reload_due_ms = context.now_ms + RELOAD_INTERVAL_MS;
+        context.is_due(self.reload_due_ms);
     }
 
     /// Takes a bundle that is new to the store, and not yet verified.

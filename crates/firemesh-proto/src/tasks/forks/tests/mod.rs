@@ -1,15 +1,12 @@
 //! One node's part in the audit, and the conflicts that it finds by itself.
 
 mod colluders;
-
-use std::sync::Arc;
+mod evicted_history;
 
 use firemesh_dissemination::context::to_own_item;
 use firemesh_dissemination::view::NodeState;
 use firemesh_dissemination::wire::broadcast::OVERHEAD_BYTES;
-use firemesh_dissemination::wire::item::{
-    Item, NOTICE_OVERHEAD_BYTES, compute_item_id, encode_notice,
-};
+use firemesh_dissemination::wire::item::{NOTICE_OVERHEAD_BYTES, compute_item_id, encode_notice};
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_log::{
     Authority, Bundle, Checkpoint, HashedUpdate, Identity, Link, Preamble, Run, Scheme, Update,
@@ -81,7 +78,7 @@ fn set_time(context: &mut NodeState, now_ms: Ms) {
 fn add_to_history(context: &mut NodeState, item: &Arc<[u8]>) {
     let bundle = context.decode_bundle(&item[1..]).unwrap();
     (context.replica.history).add_coverage(&bundle, 1, false, &context.replica.directory);
-    (context.replica.history).append_item(110, bundle.slot(), item, &mut Vec::new());
+    (context.replica.history).append_item(110, bundle.slot(), item, &mut context.outputs);
 }
 
 fn make_run(identity: &Identity, slots: std::ops::RangeInclusive<Slot>, has_fix: bool) -> Run {
