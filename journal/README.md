@@ -55,6 +55,7 @@ The problem, the options with their numbers, and the choice. These shaped today'
 - [Time and key changes](key-schedules.md)
 - [A restored authority cut a unit off](restored-authority.md)
 - [A continuous audit in place of the fork search](fork-audit.md)
+- [Auditing a history that does not fit in memory](history-beyond-memory.md)
 - [Lies that no proof can show](lies-without-a-proof.md)
 - [Certificates after a rotation](certificates-after-a-rotation.md)
 

@@ -30,3 +30,9 @@ like a shifted head. That load was not measured. A request names each silent rev
 
 **Tests.** `retired_key_reports.rs`, of which six were expected failures that asked for the entry to move; `retired_keys.rs` in `firemesh-alerts`; and
 `node_that_was_away_raises_the_alert_of_a_crew_that_was_revoked_meanwhile`, on processes.
+
+## A report of a corrected time
+
+An item was either a report or had an age offset, so a position from a time that was ahead could not be passed on as a report, and a node dropped such a report at its own correction.
+An item now has one wrapper with both, and one path accepts it. The offset is unsigned, so a run that has one must also be later by its signed slot.
+Tests: `node_that_was_away_gets_a_retired_units_last_position_of_a_corrected_time`, `report_keeps_its_true_age_through_a_correction_and_a_restart` and `no_age_offset_makes_an_earlier_run_the_later_report`.

@@ -9,7 +9,7 @@ use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_link::frame::{FrameKind, Header, SIGNATURE_BYTES, Stamp};
 use firemesh_log::decode_bundle_header;
 use firemesh_proto::wire::sync_frame::decode_sync_body;
-use firemesh_replica::item::decode_report_item;
+use firemesh_replica::item::split_bundle_item;
 use firemesh_sync::SyncMessage;
 use firemesh_types::{Slot, UnixMs};
 
@@ -94,8 +94,8 @@ fn decode_broadcast(
 
 fn describe_item(bytes: &[u8]) -> Option<Content> {
     Some(match Item::decode(bytes)? {
-        Item::Bundle(bundle) => {
-            let header = decode_bundle_header(decode_report_item(bytes).unwrap_or(bundle))?;
+        Item::Bundle(_) => {
+            let header = decode_bundle_header(split_bundle_item(bytes).1)?;
             Content::Bundle {
                 id: compute_item_id(bytes),
                 slot: header.slot,

@@ -209,8 +209,9 @@ impl NodeState {
                     self.tracks.remove_points_after(now_ms + TRACK_INTERVAL_MS);
                     // Such a report would read too young once its time comes.
                     self.retired_key_reports.retain(|_, report| {
-                        (report.report.fix)
-                            .is_some_and(|fix| fix.time_ms <= now_ms + TRACK_INTERVAL_MS)
+                        let max_ms = (now_ms + TRACK_INTERVAL_MS)
+                            .saturating_add_unsigned(report.age_offset_ms);
+                        (report.report.fix).is_some_and(|fix| fix.time_ms <= max_ms)
                     });
                 }
                 for unit in Vec::from_iter(self.stored_entries.keys().copied()) {
@@ -315,8 +316,19 @@ impl NodeState {
         let unit = report.key.unit;
         let entry =
             (self.units.get(unit.to_index())).and_then(|state| state.as_ref()?.entry.as_ref());
-        let held = self.retired_key_reports.get(&unit).or(entry);
-        if report.report.fix.is_some() && held.is_none_or(|held| is_later(report, held)) {
+        let get_order = |entry: &PictureEntry| {
+            let start_ms = entry.sequence.saturating_mul(self.slot_ms.into());
+            (
+                entry.key.epoch,
+                start_ms.saturating_sub(entry.age_offset_ms),
+            )
+        };
+        let is_newest = match self.retired_key_reports.get(&unit) {
+            // A report is repeated when its age offset has changed.
+            Some(held) => held.hash == report.hash || get_order(report) > get_order(held),
+            None => entry.is_none_or(|entry| is_later(report, entry)),
+        };
+        if report.report.fix.is_some() && is_newest {
             self.retired_key_reports.insert(unit, *report);
         }
     }
@@ -353,9 +365,44 @@ fn raise_epoch(epochs: &mut BTreeMap<UnitId, u16>, key: &KeyId) {
 
 #[cfg(test)]
 mod tests {
-    use firemesh_types::UnitKind;
+    use firemesh_types::{Fix, Report, UnitKind};
 
     use super::*;
+
+    #[test]
+    fn report_is_replaced_by_a_later_one_or_by_itself_with_another_offset() {
+        let (unit, mut state) = (UnitId(1), NodeState::new(UnitId(0), 500));
+        for (sequence, age_offset_ms, expected) in [
+            (2000, 0, (2000, 0)),
+            (1990, 0, (2000, 0)),
+            (2000, 600_000, (2000, 600_000)),
+            (700, 0, (2000, 600_000)),
+            (900, 0, (900, 0)),
+        ] {
+            state.apply_event(&FeedEvent::RetiredKeyReport(PictureEntry {
+                key: KeyId { unit, epoch: 0 },
+                sequence,
+                hash: [sequence as u8; 16],
+                report: Report {
+                    fix: Some(Fix {
+                        time_ms: 0,
+                        latitude: 0,
+                        longitude: 0,
+                        altitude_hae_m: None,
+                        ground_velocity: None,
+                        climb: None,
+                    }),
+                    has_fix: true,
+                },
+                trust: Trust::Revoked,
+                suspicion: None,
+                is_from_before_restart: false,
+                age_offset_ms,
+            }));
+            let report = state.retired_key_reports[&unit];
+            assert_eq!((report.sequence, report.age_offset_ms), expected);
+        }
+    }
 
     #[test]
     fn unit_without_an_update_has_the_trust_of_its_newest_key() {

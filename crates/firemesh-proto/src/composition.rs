@@ -9,7 +9,7 @@ use firemesh_sync::Collection;
 use firemesh_sync::records::{compute_proof_id, compute_record_id};
 use firemesh_types::{FeedEvent, KeyId, LinkId, Monotonic, ProtocolStatus, UnitId, UnixMs};
 
-use crate::tasks::offset_heads::update_head_offsets;
+use crate::tasks::wrapped_heads::update_head_offsets;
 use crate::{Boot, Input, MAX_IDLE_OUTPUT_CAPACITY, Output};
 
 pub fn start_context(boot: &Boot) -> NodeState {
@@ -219,7 +219,7 @@ pub fn update_time(
 }
 
 fn apply_time_change(
-    context: &mut View<impl Writes<Link> + Writes<Replica>>,
+    context: &mut View<impl Writes<Link> + Writes<Outputs> + Writes<Replica>>,
     change: Option<TimeChange>,
 ) {
     if let Some(change) = change {

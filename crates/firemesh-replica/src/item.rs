@@ -13,39 +13,42 @@ pub fn encode_bundle_item(encoded_bundle: &[u8]) -> Vec<u8> {
 
 /// Precedes a bundle that is passed on as a report under a retired key. No slot number is encoded so.
 const REPORT_MARKER: [u8; 7] = [255, 255, 255, 255, 255, 255, 254];
-
-pub fn encode_report_item(encoded_bundle: &[u8]) -> Vec<u8> {
-    [&[BUNDLE][..], &REPORT_MARKER, encoded_bundle].concat()
-}
-
-/// Returns the encoded bundle, or `None` if `item` is no report.
-pub fn decode_report_item(item: &[u8]) -> Option<&[u8]> {
-    item.strip_prefix(&[BUNDLE])?.strip_prefix(&REPORT_MARKER)
-}
-
 /// Precedes a bundle that is older than its slot says. No slot number is encoded so.
 const AGE_OFFSET_MARKER: [u8; 7] = [255; 7];
 /// They follow the offset, and are ignored.
 const RESERVED_BYTES: [u8; 8] = [0; 8];
 
-/// Returns the item of a bundle that is `slot_count` older than its slot. No signature covers that.
-pub fn encode_offset_item(encoded_bundle: &[u8], slot_count: Slot) -> Vec<u8> {
-    let count_bytes = slot_count.to_be_bytes();
-    match slot_count {
-        0 => encode_bundle_item(encoded_bundle),
-        _ => [
-            &[BUNDLE][..],
-            &AGE_OFFSET_MARKER,
-            &count_bytes,
-            &RESERVED_BYTES,
-            encoded_bundle,
-        ]
-        .concat(),
+/// What an item says about its bundle. No signature covers it.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Wrapper {
+    /// The bundle is older than its slot by this.
+    pub offset_slot_count: Slot,
+    /// The bundle is passed on as a report under a retired key.
+    pub is_report: bool,
+}
+
+impl Wrapper {
+    pub fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+
+    pub fn encode_item(self, encoded_bundle: &[u8]) -> Vec<u8> {
+        let mut item = vec![BUNDLE];
+        if self.offset_slot_count > 0 {
+            item.extend(AGE_OFFSET_MARKER);
+            item.extend(self.offset_slot_count.to_be_bytes());
+            item.extend(RESERVED_BYTES);
+        }
+        if self.is_report {
+            item.extend(REPORT_MARKER);
+        }
+        item.extend(encoded_bundle);
+        item
     }
 }
 
-/// Returns the age offset of any bundle item in slots, and its encoded bundle.
-pub fn split_bundle_item(item: &[u8]) -> (Slot, &[u8]) {
+/// Returns the wrapper of any bundle item, and its encoded bundle.
+pub fn split_bundle_item(item: &[u8]) -> (Wrapper, &[u8]) {
     let split_offset = || {
         let (count, rest) = item[1..]
             .strip_prefix(&AGE_OFFSET_MARKER)?
@@ -55,6 +58,12 @@ pub fn split_bundle_item(item: &[u8]) -> (Slot, &[u8]) {
             rest.get(RESERVED_BYTES.len()..)?,
         ))
     };
-    (split_offset().filter(|(slot_count, _)| *slot_count > 0))
-        .unwrap_or_else(|| (0, decode_report_item(item).unwrap_or(&item[1..])))
+    let (offset_slot_count, rest) =
+        (split_offset().filter(|(slot_count, _)| *slot_count > 0)).unwrap_or((0, &item[1..]));
+    let report = rest.strip_prefix(&REPORT_MARKER);
+    let wrapper = Wrapper {
+        offset_slot_count,
+        is_report: report.is_some(),
+    };
+    (wrapper, report.unwrap_or(rest))
 }

@@ -36,7 +36,7 @@ impl Head {
         let signed_slot = run.head().slot();
         Self {
             key: run.certificate.key,
-            slot: signed_slot.saturating_sub(split_bundle_item(&item.bytes).0),
+            slot: signed_slot.saturating_sub(split_bundle_item(&item.bytes).0.offset_slot_count),
             signed_slot,
             max_used_slot: run.get_max_used_slot(),
             received_slot: 0,
@@ -119,6 +119,11 @@ impl Ledger {
         (self.iter_heads().filter(is_silent)).chain(self.reports.values())
     }
 
+    /// Returns the reports, and then the heads.
+    pub fn iter_reports_and_heads(&self) -> impl Iterator<Item = &Head> {
+        self.reports.values().chain(self.iter_heads())
+    }
+
     pub(crate) fn set_report(&mut self, report: Head) {
         self.reports.insert(report.key.unit, report);
     }
@@ -148,9 +153,8 @@ impl Ledger {
         self.heads[index] = Some(head);
     }
 
-    /// Call it when time has jumped back to `slot`. The runs of the two times are compared in the history.
-    pub(crate) fn remove_runs(&mut self, slot: Slot) {
-        self.reports.retain(|_, report| report.slot <= slot);
+    /// Call it when time has jumped back. The runs of the two times are compared in the history.
+    pub(crate) fn remove_runs(&mut self) {
         self.runs.clear();
     }
 

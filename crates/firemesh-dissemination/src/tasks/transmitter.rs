@@ -9,7 +9,7 @@ use firemesh_link::receipts::RECEIPT_BYTES;
 use firemesh_link::token_chain::TokenChain;
 use firemesh_log::decode_bundle_header;
 use firemesh_replica::Output;
-use firemesh_replica::item::decode_report_item;
+use firemesh_replica::item::split_bundle_item;
 use firemesh_types::{FeedEvent, FrameType};
 use rand::Rng;
 
@@ -699,8 +699,8 @@ fn make_digest(context: &Context, room: usize) -> Digest {
 }
 
 fn report_old_bundle(context: &mut Context, item: &[u8]) {
-    if let Some(Item::Bundle(bytes)) = Item::decode(item)
-        && let bytes = decode_report_item(item).unwrap_or(bytes)
+    if let Some(Item::Bundle(_)) = Item::decode(item)
+        && let (_, bytes) = split_bundle_item(item)
         && firemesh_log::decode_bundle_slot(bytes)
             .is_some_and(|slot| context.get_slot_age_ms(slot) > OLD_BUNDLE_MS)
         && let Some(header) = decode_bundle_header(bytes)

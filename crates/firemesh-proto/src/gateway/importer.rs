@@ -4,15 +4,17 @@ use std::cmp::Reverse;
 
 use firemesh_dissemination::context::{Received, to_own_item};
 use firemesh_log::{Bundle, CodecError, Run, Verdict, VerifyJob};
-use firemesh_replica::item::{BUNDLE, decode_report_item, split_bundle_item};
+use firemesh_replica::item::{BUNDLE, split_bundle_item};
 use firemesh_replica::ledger::Comparison;
 use firemesh_types::{ConnectionId, UnitId};
 use rand::Rng;
 
 use super::Context;
 use crate::parameters::SILENCE_MS;
-use crate::tasks::acceptance::{Acceptance, Source, add_reports, is_useful_report};
-use crate::tasks::offset_heads::{accept_offset_bundle, is_useful_offset_run};
+use crate::tasks::acceptance::{Acceptance, Source};
+use crate::tasks::wrapped_heads::{
+    accept_wrapped_bundle, is_useful_report, is_useful_wrapped_bundle,
+};
 
 /// Bounds how long a peer's old heads delay the next live bundle.
 const MAX_JOB_MEMBER_COUNT: usize = 1000;
@@ -49,7 +51,9 @@ impl Importer {
         };
         let outcome = match decoded {
             Ok(bundle)
-                if bundle.slot().saturating_sub(split_bundle_item(item).0)
+                if bundle
+                    .slot()
+                    .saturating_sub(split_bundle_item(item).0.offset_slot_count)
                     > context.get_max_peer_slot() =>
             {
                 Outcome::Early
@@ -115,15 +119,13 @@ impl Importer {
                 self.outcomes.push((arrival, Outcome::Invalid));
                 continue;
             };
-            if split_bundle_item(&item.bytes).0 > 0 {
-                accept_offset_bundle(
+            if !split_bundle_item(&item.bytes).0.is_empty() {
+                accept_wrapped_bundle(
                     &mut context.narrow(),
                     &mut acceptance.catch_up,
                     &bundle,
                     &item,
                 );
-            } else if let Some(encoded) = decode_report_item(&item.bytes) {
-                add_reports(&mut context.narrow(), &bundle, encoded);
             } else {
                 acceptance.accept_bundle(&mut context.narrow(), &bundle, &item, Source::Backhaul);
                 handle_accepted(context, acceptance, arrival.connection);
@@ -137,10 +139,9 @@ impl Importer {
 /// Nor does a run that a forwarder has cut, or that links past a slot, as no honest node's does.
 fn is_useful(context: &Context, item: &Received, bundle: &Bundle) -> bool {
     let (replica, mut runs) = (&context.replica, bundle.runs().iter());
-    if let (offset_slot_count @ 1.., _) = split_bundle_item(&item.bytes) {
-        return runs.any(|run| is_useful_offset_run(context, run, offset_slot_count));
-    } else if decode_report_item(&item.bytes).is_some() {
-        return runs.any(|run| is_useful_report(context, run));
+    let (wrapper, _) = split_bundle_item(&item.bytes);
+    if !wrapper.is_empty() {
+        return is_useful_wrapped_bundle(context, wrapper, bundle);
     }
     let is_whole = |run: &Run| {
         let first = run.updates[0].update();
@@ -148,7 +149,7 @@ fn is_useful(context: &Context, item: &Received, bundle: &Bundle) -> bool {
             && (run.updates[0].opens_run() || context.get_slot_age_ms(bundle.slot()) >= SILENCE_MS)
     };
     let is_news = |run: &Run| match replica.ledger.compare_run(run) {
-        _ if is_useful_report(context, run) => true,
+        _ if is_useful_report(context, run, 0) => true,
         Comparison::Known => false,
         Comparison::Conflicting => replica.directory.get_proof(run.certificate.key).is_none(),
         Comparison::New => {

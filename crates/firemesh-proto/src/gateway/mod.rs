@@ -19,7 +19,7 @@ use firemesh_clock::TimeAnswer;
 use firemesh_dissemination::define_context;
 use firemesh_log::{Proof, Verdict, VerifiedBundle, encode_bundle};
 use firemesh_replica::RecordError;
-use firemesh_replica::item::{ItemId, decode_report_item, encode_bundle_item, split_bundle_item};
+use firemesh_replica::item::{ItemId, encode_bundle_item, split_bundle_item};
 use firemesh_sync::records::{compute_proof_id, compute_record_id};
 use firemesh_types::{
     BackhaulEvent, BackhaulRequest, BackhaulStatus, CloseReason, ConnectionId, KeyId,
@@ -430,7 +430,7 @@ impl Gateway {
             .iter_silent_heads(cutoff, &context.replica.directory)
         {
             let item = &head.item;
-            if (split_bundle_item(&item.bytes).0 > 0 || decode_report_item(&item.bytes).is_some())
+            if !split_bundle_item(&item.bytes).0.is_empty()
                 && self.exported_wrapped_ids.insert(item.id)
                 && !exported_ids.contains(&item.id)
             {

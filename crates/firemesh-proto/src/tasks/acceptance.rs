@@ -10,9 +10,7 @@ use firemesh_dissemination::tasks::local_scope::limit_scope;
 use firemesh_dissemination::tasks::pruner::prune_item;
 use firemesh_dissemination::view::parts::Replica;
 use firemesh_dissemination::view::{Reads, View};
-use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_log::{Bundle, Run, VerifiedBundle};
-use firemesh_replica::item::encode_report_item;
 use firemesh_replica::ledger::{Comparison, Head, HeadItem};
 use firemesh_types::{KeyId, Slot, UnitId, UpdateHash};
 
@@ -22,6 +20,7 @@ use crate::tasks::catch_up::CatchUp;
 use crate::tasks::forks::compare_with_history;
 use crate::tasks::imports::{get_import_lifetime_ms, is_imported_bundle, schedule_import};
 use crate::tasks::stored_spans::StoredSpans;
+use crate::tasks::wrapped_heads::add_reports;
 
 define_context! {
     read: [Activity, Link, Peers, RepairClock],
@@ -125,7 +124,7 @@ impl Acceptance {
                 self.catch_up.observe_head(context, bundle, run_index);
             }
         }
-        let report_unit = add_reports(context, bundle, &item.bytes[1..]);
+        let report_unit = add_reports(context, bundle, 0, &item.bytes[1..]);
         if needs_history {
             compare_with_history(context, bundle, &item.bytes[1..]);
         }
@@ -191,34 +190,6 @@ fn update_head(
         ..Head::new(run, item.clone())
     });
     true
-}
-
-/// Holds the runs under retired keys that are later than their units' heads. Returns one of those units.
-pub fn add_reports(
-    context: &mut Context,
-    bundle: &VerifiedBundle,
-    encoded: &[u8],
-) -> Option<UnitId> {
-    let (mut item, mut report_unit) = (None, None);
-    for run in bundle.runs() {
-        if is_useful_report(context, run) {
-            let item = item.get_or_insert_with(|| {
-                let bytes = encode_report_item(encoded);
-                Arc::new(HeadItem {
-                    id: compute_item_id(&bytes),
-                    member_count: bundle.runs().len(),
-                    bytes: bytes.into(),
-                })
-            });
-            (context.replica).add_report(run, item.clone(), context.outputs);
-            report_unit = Some(run.certificate.key.unit);
-        }
-    }
-    report_unit
-}
-
-pub fn is_useful_report(context: &View<impl Reads<Replica>>, run: &Run) -> bool {
-    context.replica.is_later_report(run) && run.head().slot() <= context.time.slot + 1
 }
 
 /// The ledger reaches back neither far nor past the boot. The history does, but a search of it decodes
@@ -428,6 +399,28 @@ mod tests {
             assert_eq!(observer.get_slots(), [LAST_SLOT; 2], "{slot}, {sender:?}");
             assert_eq!(observer.context.store.iter_live().count(), 0);
         }
+    }
+
+    #[test]
+    fn no_age_offset_makes_an_earlier_run_the_later_report() {
+        let mut observer = Observer::new();
+        observer.receive_run(LAST_SLOT, Some(3));
+        observer.revoke_key();
+        let replica = &mut observer.context.replica;
+        let mut head = replica.ledger.get_head(UnitId(1)).unwrap().clone();
+        let certificate = replica.directory.get_certificate(head.key).unwrap().clone();
+        head.slot -= 20;
+        replica.ledger.set_head(head);
+        let is_later = [LAST_SLOT - 1, LAST_SLOT, LAST_SLOT + 1].map(|slot| {
+            let update = HashedUpdate::open_run(&certificate, slot, Report::default(), None);
+            let run = Run {
+                certificate: certificate.clone(),
+                updates: [update].into_iter().collect(),
+                preamble: None,
+            };
+            replica.is_later_report(&run, 1)
+        });
+        assert_eq!(is_later, [false, true, true]);
     }
 
     /// The known issue "A retired unit's outdated position". Neighbours have learned of the revocation at different slots.

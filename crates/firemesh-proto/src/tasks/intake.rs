@@ -7,15 +7,17 @@ use firemesh_dissemination::state::verification_pacer::VerificationPacer;
 use firemesh_dissemination::state::verifications::Verifier;
 use firemesh_dissemination::wire::item::NOTICE_OVERHEAD_BYTES;
 use firemesh_log::{Bundle, CodecError, Run, Verdict};
-use firemesh_replica::item::{decode_report_item, split_bundle_item};
+use firemesh_replica::item::split_bundle_item;
 use firemesh_replica::ledger::Comparison;
 use firemesh_types::{KeyId, UnitId};
 
 use crate::parameters::*;
-use crate::tasks::acceptance::{Acceptance, Source, add_reports, is_useful_report};
+use crate::tasks::acceptance::{Acceptance, Source};
 use crate::tasks::forks::compare_with_history;
-use crate::tasks::offset_heads::{accept_offset_bundle, is_useful_offset_run};
 use crate::tasks::sync::queue_head;
+use crate::tasks::wrapped_heads::{
+    accept_wrapped_bundle, is_useful_report, is_useful_wrapped_bundle,
+};
 
 define_context! {
     read: [Activity, RepairClock],
@@ -53,7 +55,7 @@ impl Intake {
     /// Takes a bundle item that the store lacks.
     pub fn add_bundle(&mut self, context: &mut Context, item: Received, is_requested: bool) {
         self.drop_items_after_jump(context);
-        let (offset_slot_count, encoded) = split_bundle_item(&item.bytes);
+        let (wrapper, encoded) = split_bundle_item(&item.bytes);
         let bundle = match context.decode_bundle(encoded) {
             Ok(bundle) => bundle,
             Err(CodecError::Malformed) => {
@@ -91,15 +93,10 @@ impl Intake {
             return (item.sender.into_iter())
                 .for_each(|unit| context.reject_data(unit, item.is_signed));
         }
-        if offset_slot_count > 0 {
-            let is_useful = (bundle.runs().iter())
-                .any(|run| is_useful_offset_run(context, run, offset_slot_count));
-            return self.add_wrapped_bundle(context, item, bundle, is_useful);
-        }
-        if decode_report_item(&item.bytes).is_some() {
+        if !wrapper.is_empty() {
             // The heads that a stored report follows are not verified yet.
-            let is_useful = item.sender.is_none()
-                || (bundle.runs().iter()).any(|run| is_useful_report(context, run));
+            let is_useful = wrapper.is_report && item.sender.is_none()
+                || is_useful_wrapped_bundle(context, wrapper, &bundle);
             return self.add_wrapped_bundle(context, item, bundle, is_useful);
         }
         answer_outdated_runs(context, &item, &bundle);
@@ -279,17 +276,13 @@ impl Intake {
                 (Err(bundle), _)
                     if !context.has_refused_certificate(&bundle)
                         && self.try_queue_with_refused_certificates(context, &item) => {}
-                (Ok(bundle), sender) if split_bundle_item(&item.bytes).0 > 0 => {
-                    let unit = accept_offset_bundle(
+                (Ok(bundle), sender) if !split_bundle_item(&item.bytes).0.is_empty() => {
+                    let unit = accept_wrapped_bundle(
                         &mut context.narrow(),
                         &mut acceptance.catch_up,
                         &bundle,
                         &item,
                     );
-                    acceptance.new_silent_heads.extend(sender.zip(unit));
-                }
-                (Ok(bundle), sender) if let Some(encoded) = decode_report_item(&item.bytes) => {
-                    let unit = add_reports(&mut context.narrow(), &bundle, encoded);
                     acceptance.new_silent_heads.extend(sender.zip(unit));
                 }
                 (Ok(bundle), Some(_)) => acceptance.accept_bundle(
@@ -393,7 +386,7 @@ fn has_useful_run(context: &Context, bundle: &Bundle) -> bool {
         .runs()
         .iter()
         .any(|run| match context.replica.ledger.compare_run(run) {
-            _ if is_useful_report(context, run) => true,
+            _ if is_useful_report(context, run, 0) => true,
             Comparison::Known => false,
             Comparison::New => true,
             Comparison::Conflicting => context

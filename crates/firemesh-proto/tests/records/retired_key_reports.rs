@@ -104,24 +104,65 @@ fn node_that_was_away_gets_the_last_position_of_a_unit_whose_new_key_has_no_fix(
     assert!(is_fetched, "the position is outdated");
 }
 
-/// The known issue "A retired unit's outdated position".
+const TIME_ERROR_MS: i64 = 600_000;
+
+fn set_time_error(mesh: &mut Mesh, error_ms: i64) {
+    (mesh.nodes.iter_mut()).for_each(|node| node.gnss_error_ms = error_ms);
+    mesh.run_for(60);
+}
+
+/// Asserts that the last report of unit 0 at node 2 reads older than its slot by the time's error.
+fn assert_report_has_true_age(mesh: &Mesh) {
+    let report = mesh.nodes[2]
+        .feed
+        .iter()
+        .rev()
+        .find_map(|event| match event {
+            FeedEvent::RetiredKeyReport(report) => Some(report),
+            _ => None,
+        });
+    let offset_ms = report.expect("the node has no report").age_offset_ms as i64;
+    assert!(
+        (TIME_ERROR_MS..=TIME_ERROR_MS + 1000).contains(&offset_ms),
+        "{offset_ms} ms"
+    );
+}
+
 #[test]
-#[should_panic(expected = "the position is outdated")]
 fn node_that_was_away_gets_a_retired_units_last_position_of_a_corrected_time() {
     let mut mesh = Mesh::start(3);
-    let set_time_error = |mesh: &mut Mesh, error_ms| {
-        (mesh.nodes.iter_mut()).for_each(|node| node.gnss_error_ms = error_ms);
-        mesh.run_for(60);
-    };
-    set_time_error(&mut mesh, 600_000);
+    set_time_error(&mut mesh, TIME_ERROR_MS);
     let records = retire_unit_during_partition(&mut mesh, 2, false);
     set_time_error(&mut mesh, 0);
     assert!(mesh.nodes[1].has_event(|event| matches!(event, FeedEvent::AgeOffsetSet { .. })));
     mesh.submit_records(1, &records);
     mesh.run_for(5);
+    let entry = mesh.nodes[2].get_entry(0).unwrap();
     mesh.nodes[2].partition = 0;
     let is_fetched = mesh.run_until(40, has_same_last_fix);
     assert!(is_fetched, "the position is outdated");
+    assert_report_has_true_age(&mesh);
+    assert_eq!(mesh.nodes[2].get_entry(0).unwrap().hash, entry.hash);
+}
+
+#[test]
+fn report_keeps_its_true_age_through_a_correction_and_a_restart() {
+    let mut mesh = Mesh::start(3);
+    set_time_error(&mut mesh, TIME_ERROR_MS);
+    let records = retire_unit_during_partition(&mut mesh, 2, true);
+    mesh.submit_records(1, &records);
+    mesh.run_for(5);
+    mesh.nodes[2].partition = 0;
+    assert!(mesh.run_until(40, has_same_last_fix));
+    mesh.nodes[2].partition = 1;
+    set_time_error(&mut mesh, 0);
+    assert_report_has_true_age(&mesh);
+    mesh.kill_node(2);
+    mesh.nodes[2].stored_picture = Vec::from_iter(mesh.nodes[2].get_entry(0));
+    mesh.start_node(2);
+    mesh.run_for(15);
+    assert_report_has_true_age(&mesh);
+    assert!(has_same_last_fix(&mesh.nodes));
 }
 
 /// Compares the latest fix of unit 0 in the entries and reports of nodes 1 and 2.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use firemesh_log::Run;
-use firemesh_types::{FeedEvent, KeyId, Trust};
+use firemesh_types::{FeedEvent, KeyId, Slot, Trust};
 
 use super::Replica;
 use crate::Output;
@@ -15,23 +15,37 @@ use crate::ledger::{Head, HeadItem};
 use crate::picture::build_entry;
 
 impl Replica {
-    /// Returns whether `run` is under a retired key, and later than the unit's head and report.
-    pub fn is_later_report(&self, run: &Run) -> bool {
-        let key = run.certificate.key;
+    /// Returns whether `run` is under a retired key, and later than the unit's head and report. It has an
+    /// age offset of `slot_count`, which no signature covers, and so cannot make an earlier run the later.
+    pub fn is_later_report(&self, run: &Run, slot_count: Slot) -> bool {
+        let (key, slot) = (run.certificate.key, run.head().slot());
         self.is_retired(key)
-            && (self.ledger.get_latest_head(key.unit))
-                .is_some_and(|latest| latest.get_order() < (key.epoch, run.head().slot()))
+            && (self.ledger.get_latest_head(key.unit)).is_some_and(|latest| {
+                let max_signed_slot = latest
+                    .signed_slot
+                    .max(latest.max_used_slot.saturating_add(1));
+                latest.get_order() < (key.epoch, slot.saturating_sub(slot_count))
+                    && (slot_count == 0 || (latest.key.epoch, max_signed_slot) <= (key.epoch, slot))
+            })
     }
 
-    /// Takes a verified `run` for which `is_later_report` holds. `item` is from `encode_report_item`.
+    /// Takes a verified `run` for which `is_later_report` holds, or the held one with a new age offset.
+    /// `item` is wrapped as a report.
     pub fn add_report(&mut self, run: &Run, item: Arc<HeadItem>, outputs: &mut Vec<Output>) {
-        self.ledger.set_report(Head::new(run, item));
+        let report = Head::new(run, item);
+        let offset_ms = self
+            .get_incident()
+            .to_start_ms(report.signed_slot - report.slot);
+        (self.picture.age_offsets).add_report((report.key.unit, report.signed_slot), offset_ms);
+        self.ledger.set_report(report);
         self.publish_report(run, outputs);
     }
 
     pub(super) fn publish_report(&self, run: &Run, outputs: &mut Vec<Output>) {
         let key = run.certificate.key;
-        let entry = build_entry(key, run.head(), self.get_shown_trust(key), None);
+        let mut entry = build_entry(key, run.head(), self.get_shown_trust(key), None);
+        entry.age_offset_ms =
+            (self.picture.age_offsets).get_offset_ms((key.unit, entry.sequence)) as u64;
         outputs.push(Output::Feed(FeedEvent::RetiredKeyReport(entry)));
     }
 

@@ -9,7 +9,7 @@ use firemesh_types::Slot;
 
 use super::Replica;
 use crate::age_offsets::UpdateId;
-use crate::item::{decode_report_item, encode_bundle_item, encode_offset_item, split_bundle_item};
+use crate::item::{encode_bundle_item, split_bundle_item};
 use crate::parameters::LIVE_MS;
 use crate::timing::Timing;
 use crate::{Output, StateFile};
@@ -60,14 +60,18 @@ impl Replica {
         self.stored_heads.record = record;
         for entry in archive::read_entries(entries).into_iter().flatten() {
             let item = Arc::<[u8]>::from(encode_bundle_item(entry));
-            let (slot_count, encoded) = split_bundle_item(&item);
+            let (wrapper, encoded) = split_bundle_item(&item);
             let Some(header) = decode_bundle_header(encoded) else {
                 continue;
             };
             let ids = Vec::from_iter(header.keys.iter().map(|key| (key.unit, header.slot)));
             // The record has only the runs that were heads, and the bundle's others are as old.
             let offset = (ids.iter().find_map(|id| offsets.get_offset(*id))).unwrap_or(
-                AgeOffset::from_report(self.identity.incident.to_start_ms(slot_count)),
+                AgeOffset::from_report(
+                    self.identity
+                        .incident
+                        .to_start_ms(wrapper.offset_slot_count),
+                ),
             );
             ids.iter().for_each(|id| offsets.add_offset(*id, offset));
             self.stored_heads.file_items.insert(item.clone());
@@ -112,10 +116,9 @@ impl Replica {
                 return false;
             }
             item.store_count = Some(0);
-            due_items.push(match decode_report_item(bytes) {
-                Some(_) => bytes.clone(),
-                None => encode_offset_item(split_bundle_item(bytes).1, slot_count).into(),
-            });
+            let (mut wrapper, encoded) = split_bundle_item(bytes);
+            wrapper.offset_slot_count = slot_count;
+            due_items.push(wrapper.encode_item(encoded).into());
             true
         });
         self.stored_heads.items = items;
@@ -144,7 +147,8 @@ impl Replica {
                 item.store_count = item.store_count.map(|count| count + 1);
                 item.store_count < Some(2)
             });
-            let heads = (self.ledger.iter_heads()).map(|head| (head.key.unit, head.signed_slot));
+            let heads = (self.ledger.iter_reports_and_heads())
+                .map(|head| (head.key.unit, head.signed_slot));
             let ids = (stored.items.values()).flat_map(|item| item.ids.iter().copied());
             let held = BTreeSet::from_iter(self.picture.iter_update_ids().chain(heads).chain(ids));
             self.picture.age_offsets.retain_offsets(&held);

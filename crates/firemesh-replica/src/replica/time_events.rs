@@ -108,13 +108,14 @@ impl Replica {
         let Some(step) = change.age_step else {
             return;
         };
-        let heads = (self.ledger.iter_heads()).map(|head| (head.key.unit, head.signed_slot));
+        let heads =
+            (self.ledger.iter_reports_and_heads()).map(|head| (head.key.unit, head.signed_slot));
         self.picture.apply_step(step, heads, outputs);
         self.stored_heads.handle_jump();
         self.messages.apply_step(now, step);
         self.jump_count += 1;
         if step.back_ms > 0 {
-            self.ledger.remove_runs(slot + 1);
+            self.ledger.remove_runs();
             self.history.suspend_segments();
             // A jump between two boots precedes this one.
             let elapsed_ms = change
