@@ -1,6 +1,6 @@
 //! The operations that the tasks share, each with the parts of the node's state that it reads and writes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use firemesh_clock::Time;
@@ -466,22 +466,6 @@ impl<A: Access> View<A> {
     {
         (self.peers.iter())
             .any(|peer| self.now_ms - peer.heard_ms < ROUND_MS && self.is_reliable(peer))
-    }
-
-    /// Returns the last round's claims of reliable senders, or all if there are none. Any unit can
-    /// send digests, so liars could outnumber the forwarders.
-    pub fn select_voters<'a, Claim>(
-        &'a self,
-        claims: &'a BTreeMap<UnitId, (Claim, Ms)>,
-    ) -> impl Iterator<Item = &'a Claim> + Clone
-    where
-        A: Reads<Peers> + Reads<Selector>,
-    {
-        let recent = (claims.iter()).filter(|(_, (_, heard_ms))| self.now_ms - heard_ms < ROUND_MS);
-        let is_reliable = |unit| (self.peers.get(unit)).is_some_and(|peer| self.is_reliable(peer));
-        let has_reliable = recent.clone().any(|(unit, _)| is_reliable(*unit));
-        (recent.filter(move |(unit, _)| !has_reliable || is_reliable(**unit)))
-            .map(|(_, (claim, _))| claim)
     }
 
     /// Returns true for about `2^attempt` of the node's neighbours.

@@ -54,10 +54,6 @@ impl Backlog {
         }
     }
 
-    pub fn get_contention(&self) -> f64 {
-        self.contention
-    }
-
     /// Returns when the queue is empty, if the contention stays as it is.
     pub fn get_empty_ms(&self) -> Ms {
         self.updated_ms + (self.airtime_ms * self.contention) as Ms
@@ -153,7 +149,7 @@ mod tests {
     fn contention_decays_to_one_only_on_a_silent_channel() {
         let decay_contention = |backlog: &mut Backlog, now_ms| {
             backlog.decay_contention(now_ms);
-            backlog.get_contention()
+            backlog.contention
         };
         let mut backlog = create_backlog(8.0);
         assert_eq!(decay_contention(&mut backlog, RECENT_MS / 2), 8.0);

@@ -162,14 +162,6 @@ impl Directory {
         }
     }
 
-    /// Returns whether the node refuses a key that may still be in use, because it has no GNSS time.
-    pub fn has_early_replacement(&self) -> bool {
-        let is_early = |unit: &UnitId| {
-            self.find_effective_key(*unit) != self.find_key_at(*unit, self.estimated_slot)
-        };
-        self.slot.is_none() && self.scheduled_units.iter().any(is_early)
-    }
-
     /// Returns the certificate that the unit used in `slot`, if a scheduled one has replaced it.
     pub fn find_earlier_certificate(&self, unit: UnitId, slot: Slot) -> Option<&Arc<Certificate>> {
         let key = self.find_key_at(unit, slot)?;

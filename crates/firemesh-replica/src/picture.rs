@@ -101,11 +101,6 @@ impl Picture {
         self.is_catching_up = false;
     }
 
-    /// Returns the units that have no entry because their heads are from before the boot.
-    pub fn iter_held_back(&self) -> impl Iterator<Item = UnitId> {
-        self.held_back.iter().copied()
-    }
-
     /// Returns what this boot has shown, and never a stored entry.
     pub fn get_entry(&self, unit: UnitId) -> Option<&PictureEntry> {
         Some(&self.units.get(unit.to_index())?.as_ref()?.entry)

@@ -85,8 +85,6 @@ pub struct ForwarderSelector {
     pub spare_round: u64,
     /// True while the node is new, in a mesh that had no drones with reported ranges when it joined.
     pub is_measuring: bool,
-    /// The last round with a forwarder that this node distrusts.
-    pub replaced_round: u64,
 }
 
 #[derive(Clone, Default)]
@@ -120,7 +118,6 @@ impl ForwarderSelector {
             forced_round: 0,
             spare_round: 0,
             is_measuring: true,
-            replaced_round: 0,
             adopted_round: 0,
             proposal: None,
         }

@@ -245,9 +245,9 @@ impl LinkReporter {
     /// node completes the forwarder set without the units that it finds absent or distrusts.
     pub fn replace_absent_forwarders(&self, context: &mut Context) {
         let (mut absent, round) = (self.list_absent(context), context.get_round());
-        if (context.selector.iter_forwarders(round)).any(|unit| context.is_distrusted(unit)) {
-            context.selector.replaced_round = round;
-        } else if !(absent.iter()).any(|unit| context.selector.is_forwarder(*unit, round)) {
+        if !(context.selector.iter_forwarders(round)).any(|unit| context.is_distrusted(unit))
+            && !(absent.iter()).any(|unit| context.selector.is_forwarder(*unit, round))
+        {
             return;
         }
         let candidates =

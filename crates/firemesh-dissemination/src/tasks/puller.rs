@@ -242,16 +242,6 @@ impl Puller {
         index.is_some_and(|index| self.missing.remove(index).request_count > 0)
     }
 
-    /// Returns whether a neighbour that answers requests lists an item that this node lacks.
-    pub fn is_expecting_items(&self, context: &Context) -> bool {
-        let plausible = (self.missing.iter())
-            .filter(|missing| !is_notice_id(missing.id) && !missing.is_doubtful(context));
-        let offers = plausible.flat_map(|missing| &missing.offers);
-        offers
-            .filter_map(|offer| context.peers.get(offer.holder))
-            .any(|peer| peer.unanswered_count < ATTEMPT_COUNT && !peer.is_suspect())
-    }
-
     /// A request that this node overhears has reached its holder too, unless losses are independent.
     /// Nothing authenticates it, so it delays the request for an item a few times at most.
     pub fn observe_request(&mut self, context: &Context, ids: &[ItemId]) {

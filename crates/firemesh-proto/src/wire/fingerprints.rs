@@ -3,8 +3,6 @@
 //! The author chooses the salt, so it can give two runs one fingerprint. Only a digest shows that it
 //! has published what a listener holds.
 
-use std::ops::RangeInclusive;
-
 use firemesh_link::frame::compute_mac;
 use firemesh_log::bits::{BitReader, BitWriter};
 use firemesh_log::{MAX_RUN_LENGTH, Run};
@@ -49,10 +47,6 @@ impl RunSpan {
             last_slot: run.head().slot(),
             first_slot: run.updates[0].slot(),
         }
-    }
-
-    pub fn get_slots(&self) -> RangeInclusive<Slot> {
-        self.first_slot..=self.last_slot
     }
 }
 
