@@ -96,6 +96,7 @@ The problem, the options with their numbers, and the choice. These shaped today'
 ### Code and resources
 
 - [One crate for each mechanism](protocol-crates.md)
+- [The size of time, reconciliation and forks](size-of-the-mechanisms.md)
 - [One node's CPU time and memory under `rotating`](node-cpu.md)
 - [64 MiB with 5,000 heard units and slow clients](memory-with-5000-units.md)
 

@@ -381,7 +381,7 @@ fn mark_segment(segment: Slot, correction_slot: Slot) -> Output {
 mod tests {
     use super::*;
 
-    /// Known issue "Evidence that is gone".
+    /// The limit "Evidence that is gone".
     #[test]
     #[should_panic(expected = "the bundle has expired")]
     fn a_bundle_is_held_after_32_minutes_of_operation() {

@@ -183,7 +183,7 @@ fn a_chain_on_a_slow_channel_keeps_the_deadlines_through_restarts() {
     assert!(report.passed, "deadlines are missed on a slow channel");
 }
 
-/// Known issue "An older position after a restart". About one seed in fifty shows it.
+/// The limit "Head beyond the wait". About one seed in fifty shows it.
 #[test]
 #[should_panic(expected = "before its restart")]
 fn an_overloaded_chain_with_few_silent_units_confirms_no_older_head() {
@@ -193,7 +193,7 @@ fn an_overloaded_chain_with_few_silent_units_confirms_no_older_head() {
     }
 }
 
-/// Known issue "Flagged last positions on a deep mesh".
+/// The limit "Head beyond the wait".
 #[test]
 #[should_panic(expected = "a silent unit is confirmed late")]
 fn a_restarted_node_on_a_long_chain_confirms_silent_units_in_time() {

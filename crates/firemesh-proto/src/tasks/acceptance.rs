@@ -423,7 +423,7 @@ mod tests {
         assert_eq!(is_later, [false, true, true]);
     }
 
-    /// The known issue "A retired unit's outdated position". Neighbours have learned of the revocation at different slots.
+    /// The limit "First answer under a retired key". Neighbours have learned of the revocation at different slots.
     #[test]
     #[should_panic(expected = "the first answer is kept")]
     fn node_with_an_empty_disk_takes_the_latest_answer_for_a_revoked_unit() {
@@ -438,7 +438,7 @@ mod tests {
         );
     }
 
-    /// The known issue "Lies without a proof".
+    /// The limit "First answer under a retired key".
     #[test]
     #[should_panic(expected = "the insider's position is shown")]
     fn insider_cannot_choose_the_first_position_under_a_retired_key() {

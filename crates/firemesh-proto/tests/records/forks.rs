@@ -236,7 +236,7 @@ fn fork_is_marked_when_both_branches_are_only_on_disk() {
     }
 }
 
-/// Known issue "Evidence that is gone".
+/// The limit "Evidence that is gone".
 #[test]
 #[should_panic(expected = "the fork is not marked")]
 fn fork_is_marked_when_its_only_witness_restarts_without_having_stored_it() {

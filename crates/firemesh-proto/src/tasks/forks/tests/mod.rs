@@ -453,7 +453,7 @@ fn start_node(
     })
 }
 
-/// Known issue "Lies without a proof". Neither node can tell the checkpoint from a true one.
+/// The limit "Lies without a proof". Neither node can tell the checkpoint from a true one.
 #[test]
 #[should_panic(expected = "a false checkpoint is not found without its whole span")]
 fn a_false_checkpoint_is_found_by_one_of_two_nodes_that_each_lack_a_run() {
