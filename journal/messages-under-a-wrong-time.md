@@ -14,3 +14,6 @@
 which may be replays. Acting on them would let a replay end a drop zone early. That zone ends late until the receiver recovers, and the node shows a time conflict.
 
 **A restart** keeps a message provisional only while it is dated under the node's own time. Otherwise the repair of the receiver would shift it a second time.
+
+**A power cycle** first ended the correction, because only the system clock measures the jump, and it may have stopped or been set. A model that tested the fix noted that this is how a user repairs a receiver.
+A jump forward now counts if the system clock agrees with the new time, and a jump back if the message is dated in the future. If both clocks were wrong, nothing measures the error.

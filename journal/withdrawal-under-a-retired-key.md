@@ -21,10 +21,10 @@ Witnesses even passed the zone on without its withdrawal. No node can tell this 
 | --- | --- |
 | Every order under a retired key lapses | A lost command device would end an evacuation order. |
 | A witness passes the later order on, and nodes show it | A stolen key and any second device could then give orders after the revocation. |
-| **A witness signs a supersession that carries the later order as evidence, and nodes show only that the earlier one is replaced** | Chosen. That pair can only mark orders whose own key is retired. For any other, the witness needs the command role. |
+| **A witness signs a supersession that carries the later order as evidence, and nodes show only that the earlier one is replaced** | Chosen. That pair can only mark orders whose own key is retired. Any other it can only mark as disputed, under the witness's name. |
 
 Witnesses wait 3 s for the successor key's own repeat, and then 1.5 s × ln(1 + a hash modulo the fleet's size). So one or two sign, without use of the random generator.
-**Cost.** The crew must ask for the new text. If one command key supersedes another's order, and no command node took that in time, the order stands at nodes that were away, as it does for its issuer.
+**Cost.** The crew must ask for the new text. At first only command nodes spoke for an order under a trusted key. A model that tested the fix showed that it then stood unflagged after a shift change, so others now dispute it.
 
 The expected failure required the later order, or the removal of the earlier one. It now requires the supersession, and that the later order is not shown.
 

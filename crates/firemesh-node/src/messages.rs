@@ -135,14 +135,19 @@ impl MessageBoard {
             .filter(|other| other.body.get_superseded_order() == Some(id))
             .max_by_key(|other| other.serial);
         // A thief with a second device must not withdraw an order whose own key is trusted.
-        let mut witnesses = (self.iter_topic(Topic::Supersessions(id), None)).filter(|witness| {
-            witness.trust == Trust::Trusted
-                && (order.trust != Trust::Trusted || has_command_role(witness.message.key.unit))
+        let mut witnesses = self.iter_witnesses(id).filter(|witness| {
+            order.trust != Trust::Trusted || has_command_role(witness.message.key.unit)
         });
         (held.map(|other| other.id)).or_else(|| match witnesses.next()?.message.body {
             MessageBody::Supersession { successor, .. } => Some(successor),
             _ => None,
         })
+    }
+
+    /// Returns the supersessions of `order` under trusted keys. One that yields no successor only disputes it.
+    pub fn iter_witnesses(&self, order: MessageId) -> impl Iterator<Item = &ShownMessage> {
+        (self.iter_topic(Topic::Supersessions(order), None))
+            .filter(|witness| witness.trust == Trust::Trusted)
     }
 
     pub fn iter_texts(&self) -> impl Iterator<Item = &ShownMessage> {

@@ -145,6 +145,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @typedef {object} OrderFields
  * @property {string | null} supersedes
  * @property {string | null} superseded_by
+ * @property {Signature | null} disputed_by
  * @property {number[]} not_received
  * @property {number[]} received
  * @property {number[]} acknowledged

@@ -77,12 +77,12 @@ export class MessagePanels {
     this.#emergencyButton.openIds = own.map(({ id }) => id);
     const others = open.filter((emergency) => !own.includes(emergency));
     const describe = (/** @type {Emergency} */ emergency) => describeEmergency(emergency, view, this.#onSelect);
-    const newestOwnOrder = orders.filter((order) => listAddressees(order).includes(own_id)).slice(0, 1);
+    const newestOwnOrder = orders.find((order) => listAddressees(order).includes(own_id));
+    const isUrgent = (/** @type {Order} */ order) =>
+      isOrderUnanswered(order, own_id) ||
+      (order === newestOwnOrder && (isSuccessorMissing(order, orders) || !!order.disputed_by));
     return [
-      ...newestOwnOrder
-        .filter((order) => isSuccessorMissing(order, orders))
-        .map((order) => describeOrder(order, view, false)),
-      ...orders.filter((order) => isOrderUnanswered(order, own_id)).map((order) => describeOrder(order, view, false)),
+      ...orders.filter(isUrgent).map((order) => describeOrder(order, view, false)),
       ...own.map(describe),
       ...others.filter(({ acknowledged_by }) => !hasSigner(acknowledged_by, own_id)).map(describe),
       ...others.filter(({ acknowledged_by }) => hasSigner(acknowledged_by, own_id)).map(describe),
@@ -184,7 +184,9 @@ function describeOrder(order, { messages, units, time }, hasTally) {
   const { id, text, superseded_by, not_received, received, acknowledged } = order;
   const isUnanswered = isOrderUnanswered(order, messages.own_id);
   const kind = superseded_by ? "Replaced order" : order.supersedes ? "Changed order" : "Order";
-  const row = { id, title: `${kind} from ${describeSignature(order.signed_by, time)}`, text };
+  const title = `${kind} from ${describeSignature(order.signed_by, time)}`;
+  const dispute = order.disputed_by && `May no longer apply, says ${formatSigner(order.disputed_by)}. Ask command.`;
+  const row = { id, title: dispute ? `${dispute} ${title}` : title, text };
   /** @type {MessageRow["buttons"]} */
   const buttons = isUnanswered ? [["Acknowledge", () => acknowledgeMessage(id)]] : [];
   if (isSuccessorMissing(order, messages.orders)) {
@@ -193,7 +195,7 @@ function describeOrder(order, { messages, units, time }, hasTally) {
   }
   if (!hasTally) {
     const state = acknowledged.includes(messages.own_id) ? "You have acknowledged it." : "";
-    return { ...row, state, tone: isUnanswered && "caution", buttons };
+    return { ...row, state, tone: (isUnanswered || !!dispute) && "caution", buttons };
   }
   if (!superseded_by) buttons.push(["Replace", () => openReplacement(order)]);
   const groups = Object.entries({ "Not received": not_received, Received: received, Acknowledged: acknowledged });

@@ -53,6 +53,9 @@ pub struct Order {
     pub text: String,
     pub supersedes: Option<String>,
     pub superseded_by: Option<String>,
+    /// A witness without the command role, by which a key that is now retired has superseded it.
+    #[serde(default)]
+    pub disputed_by: Option<Signature>,
     pub not_received: Vec<UnitId>,
     pub received: Vec<UnitId>,
     pub acknowledged: Vec<UnitId>,
@@ -200,6 +203,9 @@ fn build_order(snapshot: &Snapshot, shown: &ShownMessage) -> Option<Order> {
         text: get_text(shown),
         supersedes: supersedes.map(|id| id.to_string()),
         superseded_by: successor.map(|id| id.to_string()),
+        disputed_by: (snapshot.messages.iter_witnesses(id).next())
+            .filter(|_| successor.is_none())
+            .map(|witness| Signature::build(snapshot, witness)),
         not_received: Vec::new(),
         received: Vec::new(),
         acknowledged: Vec::new(),

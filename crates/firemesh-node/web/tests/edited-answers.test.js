@@ -340,4 +340,7 @@ test("an order whose replacement cannot be delivered is urgent until a later ord
   await waitForText(page, "#urgent li", /Replaced order.*Go.*no longer applies/);
   laterOrders.push({ id: "c", superseded_by: null });
   await page.locator("#urgent li", { hasText: "no longer applies" }).waitFor({ state: "detached" });
+  const disputed_by = { unit_id: 2, callsign: "Engine 7", key_epoch: 0, trust: "trusted", time: null };
+  laterOrders.unshift({ id: "d", superseded_by: null, disputed_by });
+  await waitForText(page, "#urgent li", /May no longer apply, says Engine 7/);
 });

@@ -219,6 +219,18 @@ impl Mesh {
         node.feed.clear();
     }
 
+    /// Restarts the node with a monotonic clock that no earlier boot has had.
+    pub fn cycle_power(&mut self, index: usize) {
+        self.start_node(index);
+        let (now, unix_ms, seed) = (self.get_now(), self.get_unix_ms(), self.make_seed());
+        let node = &mut self.nodes[index];
+        let input = Input::HostClock {
+            monotonic_id: *seed.first_chunk().unwrap(),
+            wall_clock_ms: unix_ms + node.wall_clock_error_ms,
+        };
+        node.handle_input(now, input);
+    }
+
     /// Restarts the nodes on a radio that delays each frame by `latency_ms` and up to `jitter_ms` more.
     pub fn restart_with_latency(&mut self, latency_ms: u64, jitter_ms: u64) {
         (self.latency_ms, self.max_delay_ms) = (latency_ms, jitter_ms);

@@ -225,10 +225,11 @@ fn cancel_crew_emergency(mesh: &mut Mesh) -> MessageId {
 fn assert_stays_cancelled(mesh: &mut Mesh, id: MessageId, records: &[Record]) {
     mesh.kill_node(COMMAND_INDEX);
     mesh.submit_records(1, records);
-    mesh.run_for(20);
+    let is_open_anywhere = |nodes: &[Node]| nodes.iter().any(|node| is_open(node, id));
+    assert!(!mesh.run_until(20, is_open_anywhere));
     mesh.nodes[3].roster = mesh.authority.build_roster().into();
     restart_with_empty_disk(mesh, 3);
-    assert!(!mesh.run_until(25, |nodes| nodes.iter().any(|node| is_open(node, id))));
+    assert!(!mesh.run_until(25, is_open_anywhere));
     assert!(is_cancelled(&mesh.nodes[3], id));
 }
 
@@ -563,19 +564,22 @@ fn send_zone_of_a_lone_node(mesh: &mut Mesh, errors_ms: [i64; 2]) -> (MessageId,
     let node = &mut mesh.nodes[COMMAND_INDEX];
     node.partition = 1;
     [node.gnss_error_ms, node.wall_clock_error_ms] = errors_ms;
-    restart_with_empty_disk(mesh, COMMAND_INDEX);
+    node.files.clear();
+    mesh.cycle_power(COMMAND_INDEX);
     mesh.run_for(10);
     let expiry_ms = mesh.get_unix_ms() + 3_600_000;
     (send_zone(mesh, ZoneKind::DropZone, 100), expiry_ms)
 }
 
+fn has_expiry(node: &Node, zone: MessageId, expiry_ms: i64) -> bool {
+    (list_messages(node).get(&zone))
+        .and_then(|shown| shown.message.body.get_zone())
+        .is_some_and(|zone| zone.expiry_ms.abs_diff(expiry_ms) < 2000)
+}
+
 #[track_caller]
 fn wait_for_expiry(mesh: &mut Mesh, zone: MessageId, expiry_ms: i64) {
-    wait_for_all(mesh, 30, |node| {
-        (list_messages(node).get(&zone))
-            .and_then(|shown| shown.message.body.get_zone())
-            .is_some_and(|zone| zone.expiry_ms.abs_diff(expiry_ms) < 2000)
-    });
+    wait_for_all(mesh, 30, |node| has_expiry(node, zone, expiry_ms));
 }
 
 #[test]
@@ -607,6 +611,44 @@ fn zone_of_a_node_whose_clocks_are_both_ahead_ends_late_until_its_receiver_recov
     assert!(mesh.get_status(COMMAND_INDEX).has_peer_time_conflict);
     mesh.nodes[COMMAND_INDEX].gnss_error_ms = 0;
     wait_for_expiry(&mut mesh, zone, expiry_ms);
+}
+
+/// The errors are those of the receiver and the wall clock. After the power cycle the receiver has none.
+fn check_expiry_after_a_power_cycle(errors_ms: [i64; 2], later_wall_clock_error_ms: i64) {
+    println!("errors_ms {errors_ms:?}, then {later_wall_clock_error_ms}");
+    let mut mesh = start_mesh();
+    let (zone, expiry_ms) = send_zone_of_a_lone_node(&mut mesh, errors_ms);
+    mesh.run_for(2);
+    let node = &mut mesh.nodes[COMMAND_INDEX];
+    (node.partition, node.gnss_error_ms) = (0, 0);
+    node.wall_clock_error_ms = later_wall_clock_error_ms;
+    mesh.cycle_power(COMMAND_INDEX);
+    mesh.run_for(10);
+    let is_true = |node: &Node| has_expiry(node, zone, expiry_ms);
+    assert!(
+        mesh.run_until(20, |nodes| nodes.iter().all(is_true)),
+        "the zone lacks its true expiry"
+    );
+}
+
+#[test]
+fn power_cycle_that_repairs_the_receiver_corrects_the_zone() {
+    for error_ms in [-7_200_000, 7_200_000] {
+        check_expiry_after_a_power_cycle([error_ms, 0], 0);
+    }
+}
+
+#[test]
+fn wall_clock_that_stops_or_is_set_during_a_power_cycle_moves_no_zone() {
+    check_expiry_after_a_power_cycle([0, 0], -600_000);
+    check_expiry_after_a_power_cycle([0, -600_000], 0);
+}
+
+/// The known issue "An order or zone from before a power cycle".
+#[test]
+#[should_panic(expected = "the zone lacks its true expiry")]
+fn power_cycle_that_repairs_both_clocks_corrects_the_zone() {
+    check_expiry_after_a_power_cycle([-7_200_000; 2], 0);
 }
 
 #[test]

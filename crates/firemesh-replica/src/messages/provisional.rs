@@ -48,10 +48,22 @@ impl ProvisionalMessages {
             .map(|(id, _)| *id)
     }
 
-    pub fn apply_step(&mut self, step: AgeStep) {
-        // A wall clock that has stopped during a power cycle looks like a jump.
+    /// `time_ms` and `wall_clock_ms` are those after the step.
+    pub fn apply_step(
+        &mut self,
+        store: &MessageStore,
+        step: AgeStep,
+        [time_ms, wall_clock_ms]: [UnixMs; 2],
+    ) {
+        // During a power cycle, a wall clock that stops looks like a jump forward, and is then behind.
+        // One that is set looks like a jump back, and leaves no message in the future.
         if step.is_from_wall_clock {
-            self.datings.clear();
+            self.datings.retain(|id, _| match step.back_ms {
+                ..0 => time_ms.abs_diff(wall_clock_ms) < MIN_SHIFT_MS,
+                0.. => {
+                    find_correctable(store, *id).is_some_and(|(_, signed_ms)| signed_ms > time_ms)
+                }
+            });
         }
         for dating in self.datings.values_mut() {
             dating.lead_ms = dating.lead_ms.saturating_add(step.back_ms);

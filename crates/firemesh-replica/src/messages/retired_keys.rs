@@ -65,8 +65,7 @@ fn is_cancellation_credible(context: MessageContext, entry: &Entry) -> bool {
         || entry.trust == Trust::Replaced && context.now - entry.trust_since >= REVOCATION_DELAY
 }
 
-/// Only a command role speaks for an order whose own key is still trusted, so that a thief with a
-/// second device cannot withdraw it.
+/// Command's supersession says more than another unit's, which only disputes an order under a trusted key.
 fn is_supersession_due(
     store: &MessageStore,
     signatory: Signatory,
@@ -84,7 +83,7 @@ fn is_supersession_due(
         false => compute_backoff(signatory, order),
     };
     !is_attested
-        && (store.get_entry(order)).is_some_and(|order| is_command || !order.is_trusted())
+        && store.get_entry(order).is_some()
         && signatory.context.now - successor.trust_since >= SUCCESSOR_DELAY + backoff
 }
 

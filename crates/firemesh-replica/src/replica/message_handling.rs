@@ -5,7 +5,7 @@ use std::time::Duration;
 use firemesh_clock::{AgeStep, Clock, TimeSource};
 use firemesh_log::{Identity, MessageError, RunReceipt, SignedMessage};
 use firemesh_sync::records::{HeldRecord, compute_record_id};
-use firemesh_types::{FeedEvent, MessageBody, MessageId, Monotonic, UnitId};
+use firemesh_types::{FeedEvent, MessageBody, MessageId, Monotonic, UnitId, UnixMs};
 
 use crate::directory::Directory;
 use crate::messages::{
@@ -41,11 +41,11 @@ impl Messages {
         self.file.handle_reply(now, is_durable);
     }
 
-    pub fn apply_step(&mut self, now: Monotonic, step: AgeStep) {
+    pub fn apply_step(&mut self, now: Monotonic, step: AgeStep, times_ms: [UnixMs; 2]) {
         if self.provisional.iter_resumable().next().is_some() {
             self.file.schedule_store(now, false);
         }
-        self.provisional.apply_step(step);
+        self.provisional.apply_step(&self.store, step, times_ms);
     }
 
     pub fn take_run_receipts(&mut self, now: Monotonic) -> Vec<RunReceipt> {

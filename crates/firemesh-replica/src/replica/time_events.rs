@@ -112,7 +112,8 @@ impl Replica {
             (self.ledger.iter_reports_and_heads()).map(|head| (head.key.unit, head.signed_slot));
         self.picture.apply_step(step, heads, outputs);
         self.stored_heads.handle_jump();
-        self.messages.apply_step(now, step);
+        let times_ms = [change.now_ms, self.clock.get_wall_clock_ms(now)];
+        self.messages.apply_step(now, step, times_ms);
         self.jump_count += 1;
         if step.back_ms > 0 {
             self.ledger.remove_runs();

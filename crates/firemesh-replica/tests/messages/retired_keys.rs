@@ -39,10 +39,10 @@ fn list_repeats(fleet: &Fleet, node: &mut Node, index: usize) -> Vec<MessageBody
 }
 
 #[test]
-fn one_witness_suffices_and_only_command_speaks_for_an_order_under_a_trusted_key() {
+fn one_witness_suffices_unless_it_lacks_the_command_role_and_another_has_it() {
     for (issuer, witnesses, expected_counts) in [
         (COMMAND, [CREW, 3, SECOND_COMMAND], [1, 0, 1]),
-        (SECOND_COMMAND, [CREW, SECOND_COMMAND, 3], [0, 1, 0]),
+        (SECOND_COMMAND, [CREW, SECOND_COMMAND, 3], [1, 1, 0]),
     ] {
         let mut fleet = Fleet::enroll();
         let (mut node, order) = (fleet.start_node(), fleet.send_order(issuer, 0));

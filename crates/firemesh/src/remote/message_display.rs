@@ -83,6 +83,7 @@ fn describe_order(order: &Order, messages: &Messages, picture: &Picture) -> Bloc
             "SUPERSEDED, ASK COMMAND: order"
         }
         Some(_) => "Superseded order",
+        None if order.disputed_by.is_some() => "MAY BE SUPERSEDED, ASK COMMAND: order",
         None if is_unanswered => "ORDER TO ACKNOWLEDGE",
         None => "Order",
     };
@@ -91,6 +92,10 @@ fn describe_order(order: &Order, messages: &Messages, picture: &Picture) -> Bloc
         ("text", order.text.clone()),
         ("supersedes", format_id(&order.supersedes)),
         ("superseded by", format_id(&order.superseded_by)),
+        (
+            "disputed by",
+            format_signatures(order.disputed_by.as_slice()),
+        ),
         ("no receipt", format_units(&order.not_received, picture)),
         ("received", format_units(&order.received, picture)),
         ("acknowledged", format_units(&order.acknowledged, picture)),

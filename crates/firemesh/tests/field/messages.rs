@@ -223,42 +223,70 @@ fn emergency_that_is_not_on_disk_is_not_confirmed_and_still_spreads() {
     wait_for_value(&alpha, "/v1/messages", pointer, json!("Charlie"));
 }
 
-#[test]
-fn crew_that_was_away_is_told_that_a_revoked_key_had_superseded_its_order() {
+/// Charlie misses that Alpha supersedes an order of Alpha or Delta. Both then end, and Alpha is revoked.
+/// `check` gets Charlie after its return, and the id of the later order.
+fn miss_supersession(is_issuer_revoked: bool, check: impl FnOnce(&Fleet, &Node, Value)) {
     let (fleet, receiver) = (
-        Fleet::enroll_units(UNIT_LIST),
+        Fleet::enroll_units(&format!("{UNIT_LIST}Delta,crew,command,\n")),
         Receiver::start_stationary(4.0),
     );
     let (alpha, charlie) = start_nodes(&fleet, &receiver);
-    let bravo = fleet.start_node("units/0001-bravo", &receiver);
-    let order = run_command(&fleet, "order Advance --everyone", &alpha);
+    let [bravo, delta] = ["units/0001-bravo", "units/0003-delta"]
+        .map(|directory| fleet.start_node(directory, &receiver));
+    let issuer = if is_issuer_revoked { &alpha } else { &delta };
+    let order = run_command(&fleet, "order Advance --division North", issuer);
     wait_for_value(&alpha, "/v1/messages", "/orders/0/received", json!([1, 2]));
     fleet.set_connected(&charlie, false);
-    let arguments = format!("order Hold --everyone --supersedes {order}");
+    let arguments = format!("order Hold --division North --supersedes {order}");
     let successor = json!(run_command(&fleet, &arguments, &alpha));
     wait_for_value(&bravo, "/v1/messages", "/orders/0/id", successor.clone());
-    drop(alpha);
+    drop((alpha, delta));
     fleet.run_command("authority revoke authority Alpha --output revocation");
     for node in [&bravo, &charlie] {
         node.submit_records(&fleet.get_path("revocation/records.bin"));
-        wait_for_value(
-            node,
-            "/v1/messages",
-            "/orders/0/signed_by/trust",
-            json!("revoked"),
-        );
     }
-    fleet.set_connected(&charlie, true);
     wait_for_value(
-        &charlie,
+        &bravo,
         "/v1/messages",
-        "/orders/0/superseded_by",
-        successor,
+        "/orders/0/signed_by/trust",
+        json!("revoked"),
     );
-    let (_, text) = fleet.run_node_command("messages", &charlie);
-    assert!(
-        text.starts_with("SUPERSEDED, ASK COMMAND") && !text.contains("Hold"),
-        "{text}"
-    );
-    CotClient::connect(&charlie).read_event_with("ORDER NO LONGER APPLIES: Advance");
+    fleet.set_connected(&charlie, true);
+    check(&fleet, &charlie, successor);
+}
+
+#[test]
+fn crew_that_was_away_is_told_that_a_revoked_key_had_superseded_its_order() {
+    miss_supersession(true, |fleet, charlie, successor| {
+        wait_for_value(
+            charlie,
+            "/v1/messages",
+            "/orders/0/superseded_by",
+            successor,
+        );
+        let (_, text) = fleet.run_node_command("messages", charlie);
+        assert!(
+            text.starts_with("SUPERSEDED, ASK COMMAND") && !text.contains("Hold"),
+            "{text}"
+        );
+        CotClient::connect(charlie).read_event_with("ORDER NO LONGER APPLIES: Advance");
+    });
+}
+
+#[test]
+fn crew_disputes_an_order_under_a_trusted_key_and_cannot_withdraw_it() {
+    miss_supersession(false, |fleet, charlie, _| {
+        wait_for_value(
+            charlie,
+            "/v1/messages",
+            "/orders/0/disputed_by/callsign",
+            json!("Bravo"),
+        );
+        let (_, text) = fleet.run_node_command("messages", charlie);
+        assert!(
+            text.starts_with("MAY BE SUPERSEDED") && !text.contains("Hold"),
+            "{text}"
+        );
+        CotClient::connect(charlie).read_event_with("ORDER MAY NO LONGER APPLY: Advance");
+    });
 }

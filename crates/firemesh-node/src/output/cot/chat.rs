@@ -113,14 +113,24 @@ fn list_chats(state: &NodeState) -> Vec<CotChat> {
         }
     }
     for (ShownMessage { message, .. }, successor) in iter_own_orders(state) {
-        if successor.is_some_and(|id| state.messages.get_message(id).is_none()) {
-            let text = format!(
-                "ORDER NO LONGER APPLIES: {} [its replacement cannot be delivered; ask command]",
-                message.body.get_text().unwrap_or_default()
-            );
-            let id = format!("{}-superseded", message.id);
-            chats.push(make_chat(id, message.key.unit, text));
-        }
+        let (suffix, title) = match successor {
+            Some(id) if state.messages.get_message(id).is_none() => {
+                ("superseded", "ORDER NO LONGER APPLIES")
+            }
+            None if state.messages.iter_witnesses(message.id).next().is_some() => {
+                ("disputed", "ORDER MAY NO LONGER APPLY")
+            }
+            _ => continue,
+        };
+        let text = format!(
+            "{title}: {} [its replacement cannot be delivered; ask command]",
+            message.body.get_text().unwrap_or_default()
+        );
+        chats.push(make_chat(
+            format!("{}-{suffix}", message.id),
+            message.key.unit,
+            text,
+        ));
     }
     let ids = list_unanswered_messages(state).into_iter();
     for shown in ids.filter_map(|id| state.messages.get_message(id)) {
