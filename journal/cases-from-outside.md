@@ -119,6 +119,6 @@ Some tests stop at an earlier step there, so the cases and commands are the evid
 
 **Still open:**
 
-- A receiver on another datum that answers no query is 80 m off until its first DTM. It [sends the same bytes](receiver-datum.md) as one on WGS 84, so the known issue stays.
+- A receiver on another datum that answers no query is 80 m off until its first DTM. It [sends the same bytes](receiver-datum.md) as one on WGS 84, so the known issue stays, and the node now reports those positions to command.
 - A height error that grows slowly, or that the autopilot's estimate shares, [is signed](lasting-height-error-of-a-receiver.md) for the same reason.
 - Memory with a large running fleet on top of the silent units and the slow clients is unmeasured.

@@ -654,15 +654,14 @@ fn power_cycle_that_repairs_both_clocks_corrects_the_zone() {
 #[test]
 fn correction_of_a_zone_outlasts_restarts_and_a_rotation() {
     let mut mesh = start_mesh();
-    let (zone, expiry_ms) = send_zone_of_a_lone_node(&mut mesh, [-7_200_000; 2]);
+    let (zone, expiry_ms) = send_zone_of_a_lone_node(&mut mesh, [-7_200_000, 0]);
     mesh.run_for(2);
-    mesh.start_node(COMMAND_INDEX);
+    mesh.cycle_power(COMMAND_INDEX);
     mesh.nodes[COMMAND_INDEX].partition = 0;
     wait_for_expiry(&mut mesh, zone, expiry_ms);
-    mesh.run_for(2);
-    let node = &mut mesh.nodes[COMMAND_INDEX];
-    (node.gnss_error_ms, node.wall_clock_error_ms) = (0, 0);
-    mesh.start_node(COMMAND_INDEX);
+    mesh.run_for(30);
+    mesh.nodes[COMMAND_INDEX].gnss_error_ms = 0;
+    mesh.cycle_power(COMMAND_INDEX);
     mesh.run_for(20);
     rotate_key(&mut mesh, COMMAND_INDEX);
     restart_with_empty_disk(&mut mesh, CREW_INDEX);
