@@ -37,6 +37,7 @@ class PictureChecker(SampleChecker):
         self.shown_since: dict[str, dict[int, int]] = defaultdict(dict)
         # For each observer: the honest entries of its last response that were past their deadline.
         self.silent_entries: dict[str, list[Entry]] = {}
+        self.response_times_ms: dict[str, int] = {}
         # For each tick and set of connected nodes: the sequence that each silent unit must have.
         self.required_sequences: dict[tuple[int, frozenset[str]], dict[int, int]] = {}
 
@@ -66,6 +67,7 @@ class PictureChecker(SampleChecker):
             boot_id, entry = last_shown[unit_id]
             if boot_id == sample.boot_id:
                 self.require("monotonicity", False, sample, entry, "is no longer listed")
+        self.response_times_ms[sample.observer] = sample.sent_ms
         self.silent_entries[sample.observer] = [
             entry
             for entry in sample.entries
@@ -178,6 +180,10 @@ class PictureChecker(SampleChecker):
         """Returns the highest sequence of each unit that one of `peers` shows since `start_ms`."""
         heads: dict[int, int] = {}
         for peer in peers.intersection(self.silent_entries):
+            restarts, sent_ms = self.world.devices[peer].restarts, self.response_times_ms[peer]
+            # The node may have lost the entry with its disk since that response.
+            if any(sent_ms < at_ms <= start_ms and disk != "intact" for at_ms, disk in restarts):
+                continue
             for entry in self.silent_entries[peer]:
                 if self.shown_since[peer][entry.id] <= start_ms:
                     heads[entry.id] = max(entry.sequence, heads.get(entry.id, 0))
