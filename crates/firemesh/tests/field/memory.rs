@@ -13,7 +13,7 @@ use firemesh_types::{Fix, Report, Slot, UnitKind};
 use rayon::prelude::*;
 use rustix::net::sockopt::set_socket_recv_buffer_size;
 
-use crate::fleet::{API_PORT, COT_PORT, Fleet, Node, STARTUP_TIMEOUT, wait_until};
+use crate::fleet::{API_PORT, COT_PORT, Fleet, Node, STARTUP_TIMEOUT, allocate_host, wait_until};
 use crate::receiver::Receiver;
 
 const MAX_MEMORY_MIB: u64 = 64;
@@ -58,24 +58,41 @@ fn sign_bundle(members: &[Identity], slot: Slot) -> Vec<u8> {
     encode_bundle(&Bundle::new(slot, runs, seal).unwrap())
 }
 
-/// Writes the files of a unit that heard every other one 200 s ago, so that all are overdue.
-fn write_unit_directory(directory: &Path) {
+fn enroll_units(unit_count: usize) -> (Authority, Vec<Identity>) {
     let mut authority = Authority::new(&[7; 32], SLOT_MS);
-    let requests = Vec::from_iter((0..UNIT_COUNT).map(|index| {
+    let requests = Vec::from_iter((0..unit_count).map(|index| {
         let mut seed = [0; 32];
         seed[..8].copy_from_slice(&index.to_le_bytes());
         (format!("Crew {index}"), UnitKind::Crew, seed)
     }));
     let identities = authority.enroll_all(&requests).unwrap();
+    (authority, identities)
+}
+
+/// Stores `slot_count` updates of each of `members` from about 200 s ago, within one window of the
+/// history's filling. Returns the number of bundles.
+fn write_history(directory: &Path, members: &[Identity], slot_count: Slot) -> usize {
     let time_ms = jiff::Timestamp::now().as_millisecond() - 200_000;
-    let slot = identities[0].incident.to_slot(time_ms);
-    let bundles = (identities[1..].par_chunks(75)).map(|members| sign_bundle(members, slot));
+    let first_slot = members[0].incident.to_slot(time_ms) / 20 * 20;
+    let slots = (first_slot..first_slot + slot_count).into_par_iter();
+    let bundles: Vec<_> = slots
+        .flat_map(|slot| (members.par_chunks(75)).map(move |members| sign_bundle(members, slot)))
+        .collect();
     let mut history = archive::FILE_HEADER.to_vec();
-    for bundle in bundles.collect::<Vec<_>>() {
-        archive::append_entry(&mut history, &bundle);
+    for bundle in &bundles {
+        archive::append_entry(&mut history, bundle);
     }
     fs::create_dir_all(directory.join("state")).unwrap();
-    fs::write(directory.join(format!("state/history-{slot}")), history).unwrap();
+    fs::write(
+        directory.join(format!("state/history-{first_slot}")),
+        history,
+    )
+    .unwrap();
+    bundles.len()
+}
+
+fn write_keys(directory: &Path, authority: &Authority, identity: &Identity) {
+    fs::create_dir_all(directory).unwrap();
     fs::write(
         directory.join("roster.bin"),
         authority.build_roster().encode(),
@@ -83,7 +100,14 @@ fn write_unit_directory(directory: &Path) {
     .unwrap();
     let mut options = File::options();
     let file = (options.write(true).create(true).mode(0o600)).open(directory.join("identity.key"));
-    file.unwrap().write_all(&identities[0].encode()).unwrap();
+    file.unwrap().write_all(&identity.encode()).unwrap();
+}
+
+/// Writes the files of a unit that heard every other one 200 s ago, so that all are overdue.
+fn write_unit_directory(directory: &Path) {
+    let (authority, identities) = enroll_units(UNIT_COUNT);
+    write_keys(directory, &authority, &identities[0]);
+    write_history(directory, &identities[1..], 1);
 }
 
 /// Reads about 160 kbit/s, as at the edge of a wireless network, until the node ends.
@@ -148,4 +172,28 @@ fn upload_in_chunks_of_one_byte_stays_within_the_limit() {
         BufReader::new(stream).lines().next();
     }
     assert_within_memory_limit(node);
+}
+
+#[test]
+fn hub_that_fills_its_history_of_2400_units_stays_within_the_limit() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(4.0));
+    let (authority, identities) = enroll_units(2400);
+    for (name, identity) in ["hub", "gateway"].into_iter().zip(&identities) {
+        write_keys(&fleet.get_path(name), &authority, identity);
+    }
+    // They fill most of one response.
+    let slot_count = 10;
+    let bundle_count = write_history(&fleet.get_path("gateway"), &identities[2..], slot_count);
+    let (host, position) = (allocate_host(), receiver.format_config());
+    let config = format!("{position}\nbackhaul.listen = 'HOST:17602'");
+    let hub = fleet.start_node_on_host("hub", host, &config);
+    let config = format!("{position}\nbackhaul.hubs = ['{host}:17602']");
+    let _gateway = fleet.start_node_on_host("gateway", allocate_host(), &config);
+    // The last slot's bundles are heads, which cross the backhaul without the filling.
+    let expected_count = bundle_count as u64 / slot_count * (slot_count - 1);
+    wait_until("the hub has the bundles", 6 * STARTUP_TIMEOUT, || {
+        let status = hub.get_json("/v1/status");
+        (status["history_fill"]["bundle_count"].as_u64()? >= expected_count).then_some(())
+    });
+    assert_within_memory_limit(hub);
 }

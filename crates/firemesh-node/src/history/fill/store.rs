@@ -16,7 +16,7 @@ use firemesh_types::{KeyId, Slot};
 use serde_bytes::ByteBuf;
 
 use super::index::WindowIndex;
-use super::wire::{Cursor, Request, Response, Window};
+use super::wire::{Coverage, Cursor, Request, Response, Window};
 use crate::history::{create_weight_seed, segment::Segment};
 use crate::storage::{
     Archive, LogPosition, encode_filled_message_line, format_file_name, ignore_not_found,
@@ -28,6 +28,8 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(3);
 /// Each may need its digest computed.
 const MAX_LISTED_WINDOW_COUNT: usize = 64;
 const MAX_RESPONSE_BUNDLE_BYTES: usize = 256 * 1024;
+/// A response has up to 20,000 runs, and each takes over 1 kB while it is decoded and verified.
+const MAX_JOB_RUN_COUNT: usize = 600;
 /// In one boot. A key can sign any number of messages, and they would push out the oldest history.
 const MAX_MESSAGE_COUNT_PER_KEY: u32 = 10_000;
 const VERIFIER_NICENESS: i32 = 15;
@@ -145,33 +147,20 @@ impl Store {
             return Ok(outcome);
         }
         self.update_directory()?;
-        let (mut coverage, mut candidates) = (self.index.read_coverage(window)?, Vec::new());
-        for bytes in encoded {
-            // A run that was cut would keep the whole one out.
-            let is_whole = |bundle: &Bundle| {
-                bundle.runs().iter().all(|run| {
-                    run.updates[0].opens_run()
-                        || coverage.has_run(window, run.certificate.key, bundle.slot())
-                })
-            };
-            match decode_bundle(bytes, |key| self.find_certificate(key).cloned()) {
-                Ok(bundle) if self.index.find_window(bundle.slot()) == window => {
-                    candidates.extend(is_whole(&bundle).then_some((bytes, bundle)));
+        let mut coverage = self.index.read_coverage(window)?;
+        let (mut file, mut remaining) = (archive::FILE_HEADER.to_vec(), encoded.iter());
+        while remaining.len() > 0 {
+            let (encoded, bundles) =
+                self.decode_job(window, &coverage, &mut remaining, &mut outcome);
+            for (bytes, is_valid) in encoded.into_iter().zip(verify_in_background(bundles)?) {
+                match decode_bundle_header(bytes).filter(|_| is_valid && bytes.len() <= 0xffff) {
+                    Some(header) if coverage.add_bundle(window, &header) => {
+                        archive::append_entry(&mut file, bytes);
+                        outcome.stored_count += 1;
+                    }
+                    Some(_) => {}
+                    None => outcome.invalid_count += 1,
                 }
-                Err(CodecError::UnknownKey(_)) => outcome.has_unknown_key = true,
-                _ => outcome.invalid_count += 1,
-            }
-        }
-        let (encoded, bundles): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
-        let mut file = archive::FILE_HEADER.to_vec();
-        for (bytes, is_valid) in encoded.into_iter().zip(verify_in_background(bundles)?) {
-            match decode_bundle_header(bytes).filter(|_| is_valid && bytes.len() <= 0xffff) {
-                Some(header) if coverage.add_bundle(window, &header) => {
-                    archive::append_entry(&mut file, bytes);
-                    outcome.stored_count += 1;
-                }
-                Some(_) => {}
-                None => outcome.invalid_count += 1,
             }
         }
         if outcome.stored_count > 0 {
@@ -183,6 +172,38 @@ impl Store {
             }
         }
         Ok(outcome)
+    }
+
+    /// Takes bundles from `remaining` until they have `MAX_JOB_RUN_COUNT` runs. Returns those to verify,
+    /// encoded and decoded.
+    fn decode_job<'a>(
+        &self,
+        window: Window,
+        coverage: &Coverage,
+        remaining: &mut impl Iterator<Item = &'a ByteBuf>,
+        outcome: &mut Outcome,
+    ) -> (Vec<&'a ByteBuf>, Vec<Bundle>) {
+        // A run that was cut would keep the whole one out.
+        let is_whole = |bundle: &Bundle| {
+            bundle.runs().iter().all(|run| {
+                run.updates[0].opens_run()
+                    || coverage.has_run(window, run.certificate.key, bundle.slot())
+            })
+        };
+        let (mut candidates, mut run_count) = (Vec::new(), 0);
+        while run_count < MAX_JOB_RUN_COUNT
+            && let Some(bytes) = remaining.next()
+        {
+            match decode_bundle(bytes, |key| self.find_certificate(key).cloned()) {
+                Ok(bundle) if self.index.find_window(bundle.slot()) == window => {
+                    run_count += bundle.runs().len();
+                    candidates.extend(is_whole(&bundle).then_some((bytes, bundle)));
+                }
+                Err(CodecError::UnknownKey(_)) => outcome.has_unknown_key = true,
+                _ => outcome.invalid_count += 1,
+            }
+        }
+        candidates.into_iter().unzip()
     }
 
     /// Adds those that the log lacks and that were not signed before `first_slot`.
