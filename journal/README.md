@@ -192,6 +192,7 @@ How each was found, its cause, and its fix or why it has none.
 - [A full buffer counted as latency](full-buffer-counted-as-latency.md)
 - [A roster of 8,192 units exceeded 64 MiB](large-roster-exceeded-the-memory-limit.md)
 - [Late nodes needed more CPU time](late-nodes-need-more-cpu.md)
+- [A hub that filled its history passed 64 MiB](hub-memory-while-filling.md)
 - [A long chain of crews is late under loss](long-chain-is-late.md)
 - [With slots of several seconds, whole updates were lost](long-slots-lose-updates.md)
 - [A member got half of the stream on an idle channel](member-throttled-on-an-idle-channel.md)
@@ -208,6 +209,7 @@ How each was found, its cause, and its fix or why it has none.
 - [Replays made a small fleet late on the UDP radio](small-fleet-late-on-udp.md)
 - [Bursts that hit each node at another time cut a chain](staggered-bursts.md)
 - [On IP radios an uplink without a poll was sent once or twice](too-few-uplinks-without-a-poll.md)
+- [A viewer on the radio missed updates](viewer-missed-updates.md)
 
 ### Last positions and restarts
 

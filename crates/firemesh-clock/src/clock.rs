@@ -32,8 +32,9 @@ const MAX_RETRACTION_DELAY: Duration = Duration::from_secs(60);
 const DRIFT_DIVISOR: i64 = 10_000;
 /// The upper bound is rounded up to this, so that few epochs change it.
 const BOUND_RESOLUTION_MICROS: i64 = 10_000;
-/// A smaller change of the neighbours' time only reflects the queues of their radios.
-const MIN_ADVANCE_MICROS: i64 = 30_000;
+/// A smaller change of the neighbours' time only reflects its truncation to milliseconds. A node that is
+/// behind changes its hop key late, and so loses frames at both ends of each fallback window.
+const MIN_ADVANCE_MICROS: i64 = 2000;
 /// Frames that span this long were not all read from one backlog.
 const MIN_LIVE_SPAN: Duration = Duration::from_secs(1);
 /// A node this far from a receiver gives no answer, so that nodes cannot keep each other's time.

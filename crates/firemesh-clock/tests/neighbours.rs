@@ -133,3 +133,15 @@ fn a_jump_away_from_a_shared_time_is_a_conflict_until_a_peer_agrees() {
         assert!(!clock.has_peer_conflict(to_monotonic(HOUR_MS)));
     }
 }
+
+#[test]
+fn time_without_a_receiver_follows_the_least_delayed_frames() {
+    let mut clock = start_clock(0);
+    for (elapsed_ms, delay_ms) in [(5000, 26), (5500, 2), (6000, 40)] {
+        for unit in [1, 2] {
+            add_frame(&mut clock, elapsed_ms, unit, -delay_ms, TimeSource::Gnss);
+        }
+    }
+    let time = clock.get_time(to_monotonic(6000)).unwrap();
+    assert_eq!(time.unix_ms, START_MS + 6000 - 2);
+}

@@ -113,7 +113,12 @@ impl Puller {
     fn advance_time(&mut self, context: &Context) {
         let is_slowed = match context.is_forwarder() {
             true => !context.is_drone() && context.has_drones,
-            false => has_forwarder(context) && !context.has_independent_loss(),
+            // No forwarder set covers a viewer, so its neighbours may lack nothing, and ask for nothing.
+            false => {
+                has_forwarder(context)
+                    && !context.has_independent_loss()
+                    && context.replica.identity.certificate.kind.is_origin()
+            }
         };
         let (times_ms, index) = (
             [context.now_ms, context.get_repair_ms()],

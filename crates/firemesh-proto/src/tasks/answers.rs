@@ -11,7 +11,7 @@ use firemesh_dissemination::wire::request::{Envelope, Request};
 use firemesh_link::budget::Budget;
 use firemesh_link::drops::DropReason;
 use firemesh_replica::item::ItemId;
-use firemesh_types::{UnitId, UnixMs};
+use firemesh_types::{UnitId, UnitKind, UnixMs};
 
 use crate::parameters::*;
 use crate::tasks::admission::check_time;
@@ -205,11 +205,8 @@ fn get_pressure(context: &Context) -> f64 {
 /// the stream out of all at once, and an honest requester asks its nearest holders first.
 fn rank_holder(context: &Context, requester: UnitId, is_occasional: bool) -> Ranking {
     let (selector, round) = (&context.selector, context.get_round());
-    let is_marked = context
-        .replica
-        .directory
-        .get_trusted_kind(requester)
-        .is_none();
+    let trusted_kind = context.replica.directory.get_trusted_kind(requester);
+    let is_marked = trusted_kind.is_none();
     // A unit at the edge of a sparse mesh asks often too, and there a copy costs little.
     let is_rationed = !is_occasional
         && context.load.get_answer_rate() < 1.0
@@ -219,7 +216,8 @@ fn rank_holder(context: &Context, requester: UnitId, is_occasional: bool) -> Ran
             requester,
             cost: 1.0,
             is_fallback: false,
-            is_exempt: false,
+            // No forwarder set covers a viewer, so the copies that this node has overheard say nothing of it.
+            is_exempt: is_occasional && trusted_kind == Some(UnitKind::Viewer),
             is_rationed,
             is_marked,
         };
@@ -393,9 +391,11 @@ fn answer_items(
 
 #[cfg(test)]
 mod tests {
-    use firemesh_dissemination::testing::{SLOT, create_context};
+    use firemesh_dissemination::testing::{SLOT, UNIT_COUNT, create_context};
+    use firemesh_log::{Authority, Record};
 
     use super::*;
+    use crate::composition::add_record;
 
     #[test]
     fn a_forwarder_can_pull_the_whole_stream_from_one_holder_on_an_idle_channel() {
@@ -412,5 +412,25 @@ mod tests {
         };
         assert!(compute_rate(0.3) >= 1.0, "{}", compute_rate(0.3));
         assert!(compute_rate(0.0) < 0.5);
+    }
+
+    #[test]
+    fn holder_believes_an_occasional_request_of_a_viewer() {
+        let (mut context, _) = create_context(SLOT - 1);
+        let mut authority = Authority::new(&[1; 32], 500);
+        let viewers = (0..=UNIT_COUNT)
+            .map(|index| authority.enroll(&format!("{index}"), UnitKind::Viewer, &[index; 32]));
+        let certificate = Vec::from_iter(viewers).pop().unwrap().unwrap().certificate;
+        let (viewer, record) = (certificate.key.unit, Record::Certificate(certificate));
+        add_record(&mut context, false, &record.encode()).unwrap();
+        // Unit 1 is a crew whose position is unknown too.
+        for (unit, is_occasional, expected) in [
+            (viewer, true, true),
+            (viewer, false, false),
+            (UnitId(1), true, false),
+        ] {
+            let ranking = rank_holder(&context.narrow(), unit, is_occasional);
+            assert_eq!(ranking.is_exempt, expected, "{unit}, {is_occasional}");
+        }
     }
 }
