@@ -92,6 +92,31 @@ Every forwarder repeats every import, so the gains are in sending less: only the
 The backhaul is not the limit, at 135 ms a pair and about 150 kbit/s for each client and hub, and [nor is the hub](backhaul.md#the-hub).
 The simulation itself takes 21 minutes of processor time and 17 GB, and both grow with the square of the fleet.
 
+## A power cut
+
+As real processes, a machine's power cut made far pairs late. `sim` reproduces it with 53 kills of 9 s, one of them a gateway, in 64 s of the scenario without its events.
+Seed 21 had 71,794 late pairs, or 0.020%. The late ones that were traced were all in the net whose gateway had restarted.
+
+| Cause | Fix |
+| --- | --- |
+| A restarted gateway took every unit for 60 s overdue, and had a full budget. It spent the net's budget in no useful order, and the informed gateway yielded. | It starts without savings, and counts a unit's staleness from its own start. |
+| One gateway sends nearly all imports, and the other's debt for them had no limit. With a rate 10% lower, it would be idle for 3 minutes after half an hour. This was found by reading, and no run is that long. | The debt is at most 1 s. |
+| The last runs of 39 silent units are in as many bundles, and take most of a cycle's budget. | The budget saves 4 s, not 2. Its threshold keeps more of that in reserve, and the exponent is 20. |
+
+Together they left 340 late pairs on that seed, none of them far, and the greatest latency fell from 19.3 to 14.9 s. They were not simulated apart.
+The last row was tuned on one net's recorded bundles, shifted to make three. The figures are the worst p99.99 of three shifts, in seconds, at 3,700 and 3,000 bytes a second:
+
+| Rule | No fault | 4 s at 30% of the rate | 39 units restart | 39 units die | Their slowest last run |
+| --- | --- | --- | --- | --- | --- |
+| Before: 2 s of savings, margin 1.1, 12th power | 9.9, 12.2 | 13.1, 14.5 | 12.9, 15.2 | 11.4, 15.4 | 6.1, 8.9 |
+| Margin 1.3 | 9.8, 12.5 | | 11.6, 15.1 | 11.4, 14.0 | 5.7, 8.0 |
+| The 24th power | 8.9, 11.3 | | 12.9, 15.0 | 11.5, 15.9 | 5.2, 7.0 |
+| The 6th power | 11.6, 14.8 | | 12.4, 16.3 | 12.4, 16.2 | 7.0, 9.0 |
+| A last run's bundle counts for its other members too | 9.9, 12.2 | | 12.7, 15.6 | 12.1, 15.9 | 5.7, 8.7 |
+| **4 s, margin 1.3, 20th power** (chosen) | 8.9, 11.3 | 12.0, 14.8 | 11.4, 14.3 | 10.2, 13.3 | 5.2, 7.0 |
+
+The second to fourth rows include the fifth's change, which I had expected to gain most, and which gains nothing. The rate decides more than any rule: a fifth less costs 2.5 s.
+
 ## Not reached
 
 - Imports still cost local updates their slack. One net alone had no late pair in 70 s at 60% of the airtime. With imports a few are late, and they were not compared on the same seed.

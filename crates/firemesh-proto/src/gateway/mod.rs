@@ -4,6 +4,7 @@
 //! verifies all of it again, and passes on only what is new there, which ends every loop.
 
 mod handshake;
+mod import_budget;
 mod importer;
 mod radio_import;
 mod session;

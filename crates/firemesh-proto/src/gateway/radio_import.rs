@@ -5,11 +5,11 @@
 
 use firemesh_dissemination::context::Received;
 use firemesh_dissemination::state::load::{IMPORT_REDUNDANCY, IMPORT_SHARE, IMPORTED_RUN_BYTES};
-use firemesh_link::budget::Budget;
 use firemesh_log::VerifiedBundle;
 use firemesh_types::{Ms, NEVER, Slot, UnitId};
 
 use super::Context;
+use super::import_budget::ImportBudget;
 use crate::parameters::{LIVE_MS, SILENCE_MS};
 use crate::tasks::acceptance::publish_bundle;
 use crate::tasks::imports::{get_import_lifetime_ms, is_imported_bundle};
@@ -18,29 +18,25 @@ use crate::tasks::imports::{get_import_lifetime_ms, is_imported_bundle};
 const MIN_IMPORT_SHARE: f64 = 0.03;
 /// Over this range the share falls. Below it the net's own bundles are on time, since they go first.
 const CONGESTION_RANGE: [f64; 2] = [1.5, 3.0];
-/// What the budget can save up for stale units.
-const BURST_S: f64 = 2.0;
-/// How fast it can spend that, and how much of it at once. All at once, after an outage, makes the net's own updates late.
-const PEAK_RATE_FACTOR: f64 = 1.25;
-const PEAK_BURST_S: f64 = 0.25;
 /// An older bundle would lose the forwarders of its slot on the way, and its units' next runs are near.
 const MAX_FRESH_AGE_MS: Ms = 1600;
 /// From this age on, a unit's head may be its last.
 const MIN_FINAL_AGE_MS: Ms = LIVE_MS.midpoint(SILENCE_MS);
 const SELECTION_INTERVAL_MS: Ms = 50;
 /// So high that one unit which has missed its turn outweighs a bundle of units that are nearly due.
-const STALENESS_EXPONENT: i32 = 12;
+const STALENESS_EXPONENT: i32 = 20;
 /// Bounds the weight of a unit that the radio has never carried.
 const MAX_STALENESS_S: f64 = 60.0;
 /// How much longer than a cycle without waste a unit waits while the budget is empty.
-const CYCLE_MARGIN: f64 = 1.1;
+const CYCLE_MARGIN: f64 = 1.3;
 
 pub struct RadioImport {
     candidates: Vec<Candidate>,
     /// By unit: the newest slot that the radio has carried.
     carried_slots: Vec<Slot>,
-    budget: Budget,
-    peak_budget: Budget,
+    /// The slot of the first import. Another gateway may have sent any run before it.
+    first_slot: Slot,
+    budget: ImportBudget,
     selected_ms: Ms,
     pub sent_count: u64,
     pub skipped_count: u64,
@@ -58,8 +54,8 @@ impl Default for RadioImport {
         Self {
             candidates: Vec::new(),
             carried_slots: Vec::new(),
-            budget: Budget::default(),
-            peak_budget: Budget::default(),
+            first_slot: Slot::MAX,
+            budget: ImportBudget::default(),
             selected_ms: NEVER,
             sent_count: 0,
             skipped_count: 0,
@@ -80,7 +76,7 @@ impl RadioImport {
     /// Takes a bundle that the radio has brought. If another gateway has sent it, it uses the same budget.
     pub fn observe_carried(&mut self, context: &Context, item: &Received, bundle: &VerifiedBundle) {
         if is_imported_bundle(context, bundle) && context.get_slot_age_ms(bundle.slot()) < LIVE_MS {
-            self.charge_item(item);
+            self.budget.charge_heard(context.time.now, item.bytes.len());
         }
         self.set_carried_slot(&list_units(bundle), bundle.slot());
     }
@@ -96,8 +92,8 @@ impl RadioImport {
             ((context.load.congestion - uncongested) / (full - uncongested)).clamp(0.0, 1.0);
         let share = IMPORT_SHARE - (IMPORT_SHARE - MIN_IMPORT_SHARE) * pressure;
         let rate = context.load.get_forwarder_rate(share) / IMPORT_REDUNDANCY;
-        self.budget.set_rate(rate, rate * BURST_S);
-        (self.peak_budget).set_rate(PEAK_RATE_FACTOR * rate, rate * PEAK_BURST_S);
+        self.budget.set_rate(context.time.now, rate);
+        self.first_slot = self.first_slot.min(context.time.slot);
         let cycle_s = context.load.imported_unit_count as f64 * IMPORTED_RUN_BYTES / rate;
         let mut ranked = Vec::new();
         for mut candidate in std::mem::take(&mut self.candidates) {
@@ -112,6 +108,7 @@ impl RadioImport {
                 self.skipped_count += 1;
             } else if context.store.contains(item.id) {
                 // Another gateway or a collector has sent it. The node forwards it as any other.
+                (self.budget).charge_heard(context.time.now, candidate.item.bytes.len());
                 self.carry_bundle(context, candidate, false);
             } else {
                 ranked.push((self.compute_staleness_s(context, &candidate), candidate));
@@ -121,11 +118,11 @@ impl RadioImport {
         for (staleness_s, candidate) in ranked {
             // What is not spent on fresh units is there for the stale ones, whose bundles come in other slots.
             if self.budget.has_balance(context.time.now)
-                && self.peak_budget.has_balance(context.time.now)
                 && staleness_s
                     > CYCLE_MARGIN * cycle_s * (1.0 - self.budget.get_fill_fraction()).powf(0.25)
             {
                 self.sent_count += 1;
+                self.budget.charge_own(candidate.item.bytes.len());
                 self.carry_bundle(context, candidate, true);
             } else {
                 self.candidates.push(candidate);
@@ -135,7 +132,6 @@ impl RadioImport {
 
     fn carry_bundle(&mut self, context: &mut Context, candidate: Candidate, is_own: bool) {
         let Candidate { item, slot, units } = candidate;
-        self.charge_item(&item);
         self.set_carried_slot(&units, slot);
         if (context.store.get(item.id))
             .is_none_or(|held| held.bytes == item.bytes && held.live.is_none())
@@ -150,8 +146,11 @@ impl RadioImport {
         if (MAX_FRESH_AGE_MS..MIN_FINAL_AGE_MS).contains(&age_ms) {
             return 0.0;
         }
+        // A gateway that has restarted would otherwise take every unit for overdue, and send in no useful order.
+        let assumed_slot = (self.first_slot.min(candidate.slot))
+            .saturating_sub(context.timing.get_max_signing_interval());
         let weights = candidate.units.iter().map(|unit| {
-            let slot_count = candidate.slot - self.get_carried_slot(*unit);
+            let slot_count = candidate.slot - self.get_carried_slot(*unit).max(assumed_slot);
             // A last run has a deadline of its own, however recent the one before it is.
             let final_ms = if age_ms < MIN_FINAL_AGE_MS {
                 0
@@ -165,11 +164,6 @@ impl RadioImport {
         });
         let run_count = candidate.item.bytes.len() as f64 / IMPORTED_RUN_BYTES;
         (weights.sum::<f64>() / run_count).powf(1.0 / f64::from(STALENESS_EXPONENT))
-    }
-
-    fn charge_item(&mut self, item: &Received) {
-        self.budget.charge(item.bytes.len() as f64);
-        self.peak_budget.charge(item.bytes.len() as f64);
     }
 
     fn get_carried_slot(&self, unit: UnitId) -> Slot {
