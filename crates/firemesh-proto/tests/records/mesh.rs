@@ -430,6 +430,16 @@ impl Node {
         self.handle_input(now, Input::Gnss { epoch, queue_delay });
     }
 
+    /// Adds the events since the node's last step to its feed, as the daemon does before it publishes a status.
+    pub fn publish_feed(&mut self) {
+        let outputs = (self.outputs).extract_if(.., |output| matches!(output, Output::Feed(_)));
+        for output in outputs {
+            if let Output::Feed(event) = output {
+                self.feed.push(event);
+            }
+        }
+    }
+
     /// Returns the frames that the node sends, each with its hop key.
     fn run_step(&mut self, now: Monotonic, elapsed_ms: u64) -> Vec<(HopKey, Vec<u8>)> {
         let Some(protocol) = &mut self.protocol else {

@@ -702,6 +702,7 @@ fn node_with_an_empty_disk_reports_missing_messages_until_it_has_every_zone() {
     let mut checked_count = 0;
     for _ in 0..3000 {
         mesh.run_step();
+        mesh.nodes[CREW_INDEX].publish_feed();
         let status = mesh.get_status(CREW_INDEX);
         // Without a digest, the alerts wait for one.
         if status.announced_perimeter_version.is_some() && !has_zones(&mesh.nodes[CREW_INDEX]) {
