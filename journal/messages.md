@@ -79,7 +79,7 @@ So the last eight receipts of an order, and all of a small one, are still record
 
 The promise held in all ten. Seeds 701 to 705 ran before the rule of the last eight. The two runs of a seed diverge at the first message, so counts of hundreds are noise.
 
-### What stands in the way: the emergencies
+### The first attempts at the emergencies
 
 Twenty emergencies in one instant take 210 to 260 ms of air within a second, where 8 forwarders × 1.67 copies of their bytes alone need 100. Frames then wait up to 240 ms, and a bundle that needs several repeats is late.
 Each row has six such bursts for each seed. Nothing was kept, because each gain delays the emergencies, which have the same 3 s.
@@ -97,6 +97,39 @@ Each row has six such bursts for each seed. Nothing was kept, because each gain 
 | They push for 150 ms more | 2 to 4 | 197 ms | 40,951 | 3.0 s |
 
 The last two are the most promising. Three bursts of 18 decide their counts, so they need many more seeds, and a check that no emergency stalls at a round's end.
+
+### A burst of emergencies
+
+The log of each sent item showed two failing steps.
+
+1. **Two rounds pushed each message.** A node forwarded records for a slot after its round, so 14 to 19 nodes sent a burst that crossed a round's end, and 8 suffice.
+   A message has a signed time, so it now has the forwarders of that round, as a bundle has. Nothing stalls at the round's end, since all nodes agree on the round. After 1 s the earlier rule applies.
+2. **A repeat waited like a record without a deadline.** The credit that lets a record go first was 2.2 times its 113 bytes, and its first frame cost 320. And any queued bundle is over 200 ms old, so it went first.
+   Repeats were then 250 to 500 ms apart, until the item expired. The credit now includes the frame, and an emergency has the rank of a rotated key's certificate.
+
+The first alone, on 601 units with nine bursts of twenty in each of seeds 11 to 16:
+
+| | Forwarders' air for one burst | Senders | Late pairs, by seed | Slowest emergency, by seed |
+| --- | --- | --- | --- | --- |
+| Before | 226 to 261 ms | 17.6 | 3,049, 0, 41, 444, 116,688, 19,688 | 1.7, 1.4, 2.7, 1.7, 3.0, 1.6 s |
+| One round | 158 to 184 ms | 11.3 | 0, 0, 115, 0, 108,174, 0 | 2.2, 1.5, 1.5, 2.5, 3.8, 2.8 s |
+| That, with pushes 100 ms apart (two seeds; not kept) | 143 to 161 ms | 10.0 | 8,375, 0 | 3.0, 1.5 s |
+
+The second set had also been a spare path, so the slowest emergencies got slower, which showed the second step. Seed 15 fills the channel at one burst in both, and was not traced.
+The second was tuned on 84 units at 900 kbit/s, with four bursts of twenty in each of seeds 1 to 12:
+
+| Change | Runs with a late emergency | Emergencies' p99 | Median of the slowest | Late pairs |
+| --- | --- | --- | --- | --- |
+| None | 9 | 2.5 s | 3.7 s | 3,140 |
+| One round, which all further rows have | 9 | 2.4 s | 3.4 s | 4,576 |
+| Credit for the frame | 5 | 2.1 s | 3.0 s | 4,266 |
+| The rank | 6 | 2.1 s | 3.0 s | 1,426 |
+| Pushes 100 ms apart | 7 | 2.6 s | 3.5 s | 3,433 |
+| **Credit and rank** (chosen) | 2 | 1.8 s | 2.3 s | 3,160 |
+| Those, with pushes 100 ms apart | 2 | 1.7 s | 2.4 s | 1,691 |
+| Those, 200 ms apart, and 1 s more before the expiry | 2 | 1.9 s | 2.3 s | 2,851 |
+
+Forty at once still miss their deadline there. A burst also draws up to 170 requests for messages that are on their way, which is the next thing to remove.
 
 ## A flood of valid messages
 

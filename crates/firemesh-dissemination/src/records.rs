@@ -6,10 +6,11 @@ use crate::parameters::*;
 use crate::state::outbox::{GenerationId, Outgoing};
 use crate::view::parts::{Load, Outbox};
 use crate::view::{Access, Reads, View, Writes};
+use crate::wire::broadcast::OVERHEAD_BYTES;
 use crate::wire::item::{Item, compute_item_id};
 
-/// The rank of a rotated key's certificate. Bundles depend on it, so it does not wait for them.
-pub const ROTATION_RANK: u32 = 99;
+/// The rank of records that wait for no bundle: an emergency, and a rotated key's certificate, on which bundles depend.
+pub const PREEMPTIVE_RANK: u32 = 99;
 /// A queued item is dropped after this long, and this much more for each further fragment of its record.
 const RECORD_EXPIRY_MS: Ms = 1500;
 const FRAGMENT_EXPIRY_MS: Ms = 250;
@@ -19,7 +20,7 @@ const PUSH_CREDIT_BYTES: f64 = 12_000.0;
 const PUSH_CREDIT_FACTOR: f64 = 2.2;
 
 impl<A: Access> View<A> {
-    /// Queues an item that is not live. The lowest `rank` is sent first, and notices have those below `ROTATION_RANK`.
+    /// Queues an item that is not live. The lowest `rank` is sent first, and notices have those below `PREEMPTIVE_RANK`.
     /// Returns its length, or 0 if it is queued or was just sent.
     pub fn queue_record_item(
         &mut self,
@@ -34,10 +35,12 @@ impl<A: Access> View<A> {
         if outbox.is_queued(id) || outbox.was_sent_since(id, self.now_ms - RESEND_GUARD_MS) {
             return 0;
         }
-        // The fragments of one record are useless apart.
-        let sibling_count = match Item::decode(&bytes) {
-            Some(Item::Fragment(fragment)) => fragment.count - 1,
-            _ => 0,
+        let (sibling_count, is_message) = match Item::decode(&bytes) {
+            // The fragments of one record are useless apart.
+            Some(Item::Fragment(fragment)) => {
+                (fragment.count - 1, firemesh_log::is_message(fragment.data))
+            }
+            _ => (0, false),
         };
         let item = Outgoing {
             id,
@@ -52,7 +55,12 @@ impl<A: Access> View<A> {
         };
         outbox.has_preemptive_item |= item.is_preemptive();
         outbox.push_item(item);
-        let cost = PUSH_CREDIT_FACTOR * length as f64;
+        // A message is short and often alone in its frame, whose overhead would leave no credit for a repeat.
+        let cost = PUSH_CREDIT_FACTOR
+            * match is_message {
+                true => self.load.get_cost(OVERHEAD_BYTES + length),
+                false => length as f64,
+            };
         (outbox.credit_budget).set_rate(
             self.load.get_forwarder_rate(RECORD_SHARE),
             PUSH_CREDIT_BYTES,

@@ -20,8 +20,9 @@ pub struct HeldRecord {
     pub bytes: Arc<[u8]>,
     /// True if it goes before bundles.
     pub is_urgent: bool,
-    /// True for a rotated key's certificate, without which no node can verify its unit's next bundle.
-    pub is_rotation: bool,
+    /// True if it goes before overdue bundles too: an emergency, and a rotated key's certificate, without
+    /// which no node can verify its unit's next bundle.
+    pub is_preemptive: bool,
     /// The epoch of a hop key, or the version of a perimeter. A later one supersedes the record.
     pub version: Option<u32>,
     /// True if another record with its number was first. It is not applied or stored, and spreads so
@@ -29,6 +30,8 @@ pub struct HeldRecord {
     pub is_refused: bool,
     /// True if it is only pushed. It changes every second, so summaries with it would never agree.
     pub is_transient: bool,
+    /// When a message was signed, as its signer claims. It selects the forwarders.
+    pub time_ms: Option<UnixMs>,
 }
 
 impl HeldRecord {
@@ -38,10 +41,11 @@ impl HeldRecord {
             id: compute_record_id(bytes),
             bytes: bytes.into(),
             is_urgent: collection.is_urgent(),
-            is_rotation: false,
+            is_preemptive: false,
             version: None,
             is_refused: false,
             is_transient: false,
+            time_ms: None,
         }
     }
 
@@ -52,7 +56,7 @@ impl HeldRecord {
                 create(Collection::Certificates)
             }
             Record::Certificate(_) => Self {
-                is_rotation: true,
+                is_preemptive: true,
                 ..create(Collection::Keys)
             },
             Record::Revocation(_) => create(Collection::Keys),

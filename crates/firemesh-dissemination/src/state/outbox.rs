@@ -11,7 +11,7 @@ use firemesh_types::Slot;
 use smallvec::SmallVec;
 
 use crate::parameters::*;
-use crate::records::ROTATION_RANK;
+use crate::records::PREEMPTIVE_RANK;
 use crate::wire::item::Item;
 use crate::wire::parity::{MAX_UNKNOWN_SYMBOL_COUNT, MAX_WINDOW_ITEM_COUNT, count_symbols};
 
@@ -100,9 +100,9 @@ pub struct Outbox {
 }
 
 impl Outgoing {
-    /// Returns whether it is a record that even an urgent bundle does not delay: a proof, or a rotated key's certificate.
+    /// Returns whether it is a record that even an urgent bundle does not delay: a proof, an emergency, or a rotated key's certificate.
     pub fn is_preemptive(&self) -> bool {
-        !self.generation.is_live && self.rank == ROTATION_RANK
+        !self.generation.is_live && self.rank == PREEMPTIVE_RANK
             || matches!(Item::decode(&self.bytes), Some(Item::Fragment(fragment)) if fragment.is_proof)
     }
 }

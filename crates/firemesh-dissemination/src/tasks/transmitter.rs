@@ -90,7 +90,7 @@ enum Class {
     Bundles,
     /// Every other item, with proofs and notices.
     Records,
-    /// Proofs, and rotated keys' certificates.
+    /// Proofs, emergencies, and rotated keys' certificates.
     Preemptive,
 }
 
@@ -722,7 +722,7 @@ mod tests {
     use firemesh_replica::item::ItemId;
 
     use super::*;
-    use crate::records::ROTATION_RANK;
+    use crate::records::PREEMPTIVE_RANK;
     use crate::state::outbox::GenerationId;
     use crate::testing::{ITEM_ID, SLOT, SLOT_MS, create_context, set_slot_age};
     use crate::wire::item::encode_fragments;
@@ -807,7 +807,7 @@ mod tests {
 
     #[test]
     fn a_rotated_certificate_goes_before_a_bundle_that_has_waited() {
-        for (rank, is_bundle_first) in [(ROTATION_RANK, false), (ROTATION_RANK + 1, true)] {
+        for (rank, is_bundle_first) in [(PREEMPTIVE_RANK, false), (PREEMPTIVE_RANK + 1, true)] {
             let mut forwarder = Member::new([1.0, 0.1], 40);
             let fragment = encode_fragments(false, &[1; 300], FRAGMENT_BYTES).remove(0);
             (forwarder.context).queue_record_item(fragment.into(), rank, true);

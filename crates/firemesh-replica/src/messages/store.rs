@@ -59,6 +59,8 @@ pub enum MessageChange {
         origin: Origin,
         collection: Collection,
         is_transient: bool,
+        is_emergency: bool,
+        time_ms: Option<UnixMs>,
     },
     Unshared(Arc<[u8]>),
 }
@@ -583,6 +585,8 @@ impl MessageStore {
                 origin: entry.origin,
                 collection: Class::from_body(body).get_collection(entry.has_command_role),
                 is_transient: body.is_transient(),
+                is_emergency: matches!(body, MessageBody::Emergency { .. }),
+                time_ms: entry.signed.get_message().time_ms,
             }),
             (true, false) => self.changes.push(MessageChange::Unshared(bytes)),
             _ => {}

@@ -213,9 +213,13 @@ impl Replica {
                     origin,
                     collection,
                     is_transient,
+                    is_emergency,
+                    time_ms,
                 } => {
                     let record = HeldRecord {
                         is_transient,
+                        is_preemptive: is_emergency,
+                        time_ms,
                         ..HeldRecord::new(collection, &bytes)
                     };
                     if origin == Origin::Own {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use firemesh_dissemination::records::ROTATION_RANK;
+use firemesh_dissemination::records::PREEMPTIVE_RANK;
 use firemesh_dissemination::view::parts::{Convergence, Load, Outbox, Replica};
 use firemesh_dissemination::view::{Reads, View, Writes};
 use firemesh_link::budget::Budget;
@@ -13,7 +13,7 @@ use firemesh_sync::records::{HeldRecord, compute_record_id};
 use firemesh_sync::{
     Collection, Contention, Fragment, PartialRecord, SyncMessage, encode_fragments,
 };
-use firemesh_types::{FrameType, UnitId};
+use firemesh_types::{FrameType, UnitId, UnixMs};
 use rand::Rng;
 
 use super::Context;
@@ -37,7 +37,7 @@ const PUSH_SHARE: f64 = 0.35;
 const PUSH_BURST_S: f64 = 0.2;
 const SUBMISSION_COST_FACTOR: f64 = 3.0;
 /// Records of this rank or a lower one have a deadline.
-const URGENT_RANK: u32 = ROTATION_RANK + 1;
+const URGENT_RANK: u32 = PREEMPTIVE_RANK + 1;
 /// The outbox holds this much of a rank at most, so that a later, more urgent record overtakes the rest.
 const MAX_OUTBOX_BYTES: usize = 2400;
 const MAX_QUEUE_LENGTH: usize = 256;
@@ -86,9 +86,26 @@ struct Queued {
     expiry_ms: Ms,
 }
 
-/// What a node that has just started receives is new to no other node.
 pub fn is_forwarder(context: &Context) -> bool {
-    context.is_forwarder() && context.may_relay && context.get_uptime_ms() >= CATCH_UP_MS
+    context.is_forwarder() && may_forward(context)
+}
+
+/// What a node that has just started receives is new to no other node.
+fn may_forward(context: &Context) -> bool {
+    context.may_relay && context.get_uptime_ms() >= CATCH_UP_MS
+}
+
+/// A new message has the forwarders of the slot in which it was signed, as a bundle has. A node cannot tell
+/// which set has begun to push any other record, so for a slot after each round's start two sets do.
+fn is_forwarder_of(context: &Context, record: &HeldRecord) -> bool {
+    let is_new = |time_ms: &UnixMs| context.time.unix_ms.abs_diff(*time_ms) < ROUND_MS as u64;
+    match record.time_ms.filter(is_new) {
+        Some(time_ms) => {
+            let slot = context.replica.get_incident().to_slot(time_ms);
+            context.selector.is_on_duty(slot) && may_forward(context)
+        }
+        None => is_forwarder(context),
+    }
 }
 
 /// Queues the unit's report under a retired key, or else its head.
@@ -112,7 +129,7 @@ const CERTIFICATE_RANK: u32 = URGENT_RANK + 1 + Collection::Certificates as u32;
 
 fn get_rank(record: &HeldRecord) -> u32 {
     match record.is_urgent {
-        true if record.is_rotation => ROTATION_RANK,
+        true if record.is_preemptive => PREEMPTIVE_RANK,
         true => URGENT_RANK,
         false => URGENT_RANK + 1 + record.collection as u32,
     }
@@ -194,7 +211,8 @@ impl Sender {
             && (!record.is_urgent || context.replica.is_record_withheld(record.id))
         {
             self.backlog.insert(key, now_ms + BACKLOG_TIMEOUT_MS);
-        } else if is_forwarder(context) && !(is_own && record.bytes.len() > MAX_PUSHED_PROOF_BYTES)
+        } else if is_forwarder_of(context, record)
+            && !(is_own && record.bytes.len() > MAX_PUSHED_PROOF_BYTES)
         {
             self.queue_push(context, record);
         }
@@ -204,7 +222,7 @@ impl Sender {
     pub fn observe_record(&mut self, context: &mut Context, id: u64) {
         if let Some(record) = context.replica.records.get(id).cloned()
             && self.backlog.remove(&get_order(&record)).is_some()
-            && is_forwarder(context)
+            && is_forwarder_of(context, &record)
         {
             self.queue_push(context, &record);
         }

@@ -1,16 +1,17 @@
 //! What forged frames and lost devices can draw from one node.
 
-use firemesh_dissemination::testing::{SLOT, create_context};
+use firemesh_dissemination::testing::{SLOT, SLOT_MS, create_context, set_slot_age};
 use firemesh_dissemination::view::NodeState;
+use firemesh_dissemination::wire::broadcast::OVERHEAD_BYTES;
 use firemesh_link::work_stamp::{STAMP_LEVEL_COUNT, StampSearch};
-use firemesh_log::{Authority, Record, compress_record};
+use firemesh_log::{Authority, MessageStamp, Record, SignedMessage, compress_record};
 use firemesh_sync::records::compute_record_id;
 use firemesh_sync::{Status, encode_fragments};
-use firemesh_types::{Monotonic, UnitKind};
+use firemesh_types::{MessageBody, Monotonic, UnitKind};
 
 use super::*;
 use crate::Boot;
-use crate::composition::start_context;
+use crate::composition::{add_record, start_context};
 use crate::wire::sync_frame::compute_record_tag;
 
 /// A node whose clock stands still, so that no budget refills, with one neighbour in its roster.
@@ -274,4 +275,41 @@ fn a_missing_head_is_requested_under_congestion_only_on_an_idle_channel() {
         })
     };
     assert_eq!([0.0, 0.4].map(is_requested), [false, true]);
+}
+
+/// Returns a forwarder of the round before that of `SLOT`, which has just received an emergency of `age_ms`.
+fn receive_emergency(age_ms: Ms) -> NodeState {
+    let (mut context, identities) = create_context(SLOT - 1);
+    context.selector.forced_round = context.get_round() - 1;
+    set_slot_age(&mut context, SLOT_MS / 2);
+    let time_ms = context.time.unix_ms - age_ms;
+    let stamp = MessageStamp {
+        time_ms: Some(time_ms),
+        serial: time_ms as u64,
+        nonce: Default::default(),
+    };
+    let body = MessageBody::Emergency {
+        text: String::new(),
+    };
+    let message = SignedMessage::sign(&identities[1], stamp, body, None).unwrap();
+    add_record(&mut context, false, message.get_bytes()).unwrap();
+    let mut reconciler = Reconciler::new(identities[0].clone());
+    assert!(reconciler.take_new_records(&mut context.narrow(), Some(SENDER), true));
+    reconciler.sender.poll(&mut context.narrow());
+    context
+}
+
+#[test]
+fn only_the_forwarders_of_its_own_round_push_a_new_message() {
+    let count_queued = |age_ms| receive_emergency(age_ms).outbox.queue.len();
+    assert_eq!([0, SLOT_MS, 10_000].map(count_queued), [0, 1, 1]);
+}
+
+#[test]
+fn emergency_waits_for_no_bundle_and_has_credit_for_a_repeat() {
+    let context = receive_emergency(SLOT_MS);
+    let item = &context.outbox.queue[0];
+    assert!(item.is_preemptive());
+    let frame_cost = context.load.get_cost(OVERHEAD_BYTES + item.bytes.len());
+    assert!(context.outbox.push_credit >= 2.0 * frame_cost);
 }
