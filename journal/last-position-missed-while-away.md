@@ -36,3 +36,15 @@ like a shifted head. That load was not measured. A request names each silent rev
 An item was either a report or had an age offset, so a position from a time that was ahead could not be passed on as a report, and a node dropped such a report at its own correction.
 An item now has one wrapper with both, and one path accepts it. The offset is unsigned, so a run that has one must also be later by its signed slot.
 Tests: `node_that_was_away_gets_a_retired_units_last_position_of_a_corrected_time`, `report_keeps_its_true_age_through_a_correction_and_a_restart` and `no_age_offset_makes_an_earlier_run_the_later_report`.
+
+## A new key without a position
+
+The new key's first run replaced the head, so no node passed on the last position while the receiver had no fix. That position is now the report, beside a head that has none.
+
+| Question | Choice |
+| --- | --- |
+| A request has one slot for a unit | It names the head or the report at random. Always sending the head would have let a few such units fill every answer |
+| The new key is retired too | Only a current head lets an earlier report count. Reasoning about the first version showed that two nodes would otherwise disagree for good. A position from two keys back is then not passed on |
+
+The cost is that a thief of the old key can sign reports until the new key has a position. Tests: `node_that_was_away_gets_the_last_position_of_a_unit_whose_new_key_has_no_fix`,
+`summaries_agree_after_random_runs_and_key_changes` and `report_is_listed_until_a_later_key_has_a_position`.

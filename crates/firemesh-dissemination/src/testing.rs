@@ -66,6 +66,7 @@ pub fn set_head(context: &mut NodeState, identity: &Identity, slot: Slot) {
         key: identity.certificate.key,
         slot,
         run_length: 3,
+        has_position: true,
         hash: Default::default(),
         item: Arc::new(HeadItem {
             id: ITEM_ID,

@@ -257,7 +257,7 @@ impl NodeState {
                     }
                     self.tracks.record_entry(entry);
                     if (self.retired_key_reports.get(&entry.key.unit))
-                        .is_some_and(|report| !is_later(report, entry))
+                        .is_some_and(|report| supersedes(entry, report))
                     {
                         self.retired_key_reports.remove(&entry.key.unit);
                     }
@@ -326,7 +326,7 @@ impl NodeState {
         let is_newest = match self.retired_key_reports.get(&unit) {
             // A report is repeated when its age offset has changed.
             Some(held) => held.hash == report.hash || get_order(report) > get_order(held),
-            None => entry.is_none_or(|entry| is_later(report, entry)),
+            None => entry.is_none_or(|entry| !supersedes(entry, report)),
         };
         if report.report.fix.is_some() && is_newest {
             self.retired_key_reports.insert(unit, *report);
@@ -354,8 +354,10 @@ impl NodeState {
     }
 }
 
-fn is_later(first: &PictureEntry, second: &PictureEntry) -> bool {
-    (first.key.epoch, first.sequence) > (second.key.epoch, second.sequence)
+/// An entry under a later key does so only once it has a position.
+fn supersedes(entry: &PictureEntry, report: &PictureEntry) -> bool {
+    (entry.key.epoch, entry.sequence) >= (report.key.epoch, report.sequence)
+        && (entry.key == report.key || entry.report.fix.is_some())
 }
 
 fn raise_epoch(epochs: &mut BTreeMap<UnitId, u16>, key: &KeyId) {
@@ -369,6 +371,58 @@ mod tests {
 
     use super::*;
 
+    fn create_entry(epoch: u16, sequence: u64, has_fix: bool) -> PictureEntry {
+        let fix = Fix {
+            time_ms: 0,
+            latitude: 0,
+            longitude: 0,
+            altitude_hae_m: None,
+            ground_velocity: None,
+            climb: None,
+        };
+        PictureEntry {
+            key: KeyId {
+                unit: UnitId(1),
+                epoch,
+            },
+            sequence,
+            hash: [sequence as u8; 16],
+            report: Report {
+                fix: has_fix.then_some(fix),
+                has_fix,
+            },
+            trust: Trust::Trusted,
+            suspicion: None,
+            is_from_before_restart: false,
+            age_offset_ms: 0,
+        }
+    }
+
+    #[test]
+    fn report_is_listed_until_a_later_key_has_a_position() {
+        let mut state = NodeState::new(UnitId(0), 500);
+        state.apply_event(&FeedEvent::Enrolled(UnitProfile {
+            unit: UnitId(1),
+            callsign: "Engine 7".into(),
+            kind: UnitKind::Crew,
+        }));
+        let report = || FeedEvent::RetiredKeyReport(create_entry(0, 10, true));
+        for (event, expected_count) in [
+            (FeedEvent::Shown(create_entry(1, 20, false)), 0),
+            (report(), 1),
+            (FeedEvent::Shown(create_entry(1, 21, false)), 1),
+            (FeedEvent::Shown(create_entry(1, 22, true)), 0),
+            (report(), 0),
+        ] {
+            state.apply_event(&event);
+            assert_eq!(
+                state.retired_key_reports.len(),
+                expected_count,
+                "after {event:?}"
+            );
+        }
+    }
+
     #[test]
     fn report_is_replaced_by_a_later_one_or_by_itself_with_another_offset() {
         let (unit, mut state) = (UnitId(1), NodeState::new(UnitId(0), 500));
@@ -380,24 +434,8 @@ mod tests {
             (900, 0, (900, 0)),
         ] {
             state.apply_event(&FeedEvent::RetiredKeyReport(PictureEntry {
-                key: KeyId { unit, epoch: 0 },
-                sequence,
-                hash: [sequence as u8; 16],
-                report: Report {
-                    fix: Some(Fix {
-                        time_ms: 0,
-                        latitude: 0,
-                        longitude: 0,
-                        altitude_hae_m: None,
-                        ground_velocity: None,
-                        climb: None,
-                    }),
-                    has_fix: true,
-                },
-                trust: Trust::Revoked,
-                suspicion: None,
-                is_from_before_restart: false,
                 age_offset_ms,
+                ..create_entry(0, sequence, true)
             }));
             let report = state.retired_key_reports[&unit];
             assert_eq!((report.sequence, report.age_offset_ms), expected);

@@ -26,6 +26,8 @@ pub struct Head {
     /// When a neighbour sent it without an age offset, or else 0.
     pub received_slot: Slot,
     pub run_length: u8,
+    /// False if the signer has had no fix since its start.
+    pub has_position: bool,
     pub hash: UpdateHash,
     /// The largest bundle that holds the run.
     pub item: Arc<HeadItem>,
@@ -41,6 +43,7 @@ impl Head {
             max_used_slot: run.get_max_used_slot(),
             received_slot: 0,
             run_length: run.updates.len() as u8,
+            has_position: run.head().update().report.fix.is_some(),
             hash: *run.head().hash(),
             item,
         }
@@ -49,6 +52,11 @@ impl Head {
     /// Any run of a later key is later.
     pub(crate) fn get_order(&self) -> (u16, Slot) {
         (self.key.epoch, self.slot)
+    }
+
+    /// Returns whether the head has the current key, and the unit's last position may have an earlier one.
+    pub fn may_follow_last_position(&self, directory: &Directory) -> bool {
+        !self.has_position && self.key.epoch > 0 && directory.is_current(self.key)
     }
 
     /// Returns the weighted number of slots by which the head precedes `cutoff`.
@@ -77,7 +85,7 @@ pub enum Comparison {
 #[derive(Default)]
 pub struct Ledger {
     heads: Vec<Option<Head>>,
-    /// Each unit's latest run under a retired key, while it is later than the head.
+    /// Each unit's latest run under a retired key, while it is later than the head, or that has no position.
     reports: BTreeMap<UnitId, Head>,
     /// By unit, then by increasing slot.
     runs: Vec<VecDeque<RunSummary>>,
@@ -103,9 +111,21 @@ impl Ledger {
         self.heads.get(unit.to_index())?.as_ref()
     }
 
-    /// Returns the unit's report under a retired key, or else its head.
+    /// Returns the later of the unit's head and its report under a retired key.
     pub fn get_latest_head(&self, unit: UnitId) -> Option<&Head> {
-        self.reports.get(&unit).or_else(|| self.get_head(unit))
+        (self
+            .reports
+            .get(&unit)
+            .into_iter()
+            .chain(self.get_head(unit)))
+        .max_by_key(|head| head.get_order())
+    }
+
+    /// As `get_latest_head`, but the report also counts beside a current head that has no position.
+    pub fn get_last_position(&self, unit: UnitId, directory: &Directory) -> Option<&Head> {
+        let latest = self.get_latest_head(unit)?;
+        let report = self.reports.get(&unit);
+        (report.filter(|_| latest.may_follow_last_position(directory))).or(Some(latest))
     }
 
     /// Returns the reports, and the heads before `cutoff`.
@@ -145,9 +165,9 @@ impl Ledger {
         if self.heads.len() <= index {
             self.heads.resize(index + 1, None);
         }
-        if (self.reports.get(&head.key.unit))
-            .is_some_and(|report| report.get_order() <= head.get_order())
-        {
+        if (self.reports.get(&head.key.unit)).is_some_and(|report| {
+            report.get_order() <= head.get_order() && (report.key == head.key || head.has_position)
+        }) {
             self.reports.remove(&head.key.unit);
         }
         self.heads[index] = Some(head);

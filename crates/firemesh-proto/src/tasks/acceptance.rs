@@ -20,7 +20,7 @@ use crate::tasks::catch_up::CatchUp;
 use crate::tasks::forks::compare_with_history;
 use crate::tasks::imports::{get_import_lifetime_ms, is_imported_bundle, schedule_import};
 use crate::tasks::stored_spans::StoredSpans;
-use crate::tasks::wrapped_heads::add_reports;
+use crate::tasks::wrapped_heads::{add_reports, replace_head};
 
 define_context! {
     read: [Activity, Link, Peers, RepairClock],
@@ -182,13 +182,14 @@ fn update_head(
     }) {
         return false;
     }
-    context.replica.ledger.set_head(Head {
+    let head = Head {
         received_slot: match source {
             Source::Neighbour | Source::Backhaul => context.time.slot,
             Source::Collector | Source::Disk => 0,
         },
         ..Head::new(run, item.clone())
-    });
+    };
+    replace_head(context, head);
     true
 }
 

@@ -15,7 +15,7 @@ use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_log::{Bundle, Run, VerifiedBundle};
 use firemesh_replica::item::{Wrapper, split_bundle_item};
 use firemesh_replica::ledger::{Head, HeadItem};
-use firemesh_types::{Slot, UnitId};
+use firemesh_types::{KeyId, Slot, UnitId};
 
 use crate::tasks::catch_up::CatchUp;
 use crate::tasks::forks::compare_with_history;
@@ -121,8 +121,8 @@ fn accept_offset_bundle(
     let mut head_unit = None;
     for (run_index, run) in bundle.runs().iter().enumerate() {
         if is_useful_offset_run(context, run, slot_count) {
+            replace_head(context, Head::new(run, head_item.clone()));
             let (replica, outputs) = (&mut context.replica, &mut context.outputs);
-            replica.ledger.set_head(Head::new(run, head_item.clone()));
             if item.sender.is_some() {
                 replica.report_age_offset(run, slot_count, outputs);
             }
@@ -152,11 +152,40 @@ pub fn update_head_offsets(context: &mut View<impl Writes<Outputs> + Writes<Repl
         if !wrapper.is_report {
             (head.slot, head.item) = (head.signed_slot.saturating_sub(slot_count), item.clone());
             context.replica.ledger.set_head(head);
-        } else if let Ok(bundle) = context.decode_bundle(encoded)
-            && let Some(run) = bundle.find_run(head.key)
-        {
-            (context.replica).add_report(run, item.clone(), &mut context.outputs);
+        } else {
+            hold_report(context, head.key, item.clone());
         }
+    }
+}
+
+/// Makes `head` its unit's. If it has no position, a head under an earlier key stays as the report.
+pub fn replace_head(context: &mut View<impl Writes<Outputs> + Writes<Replica>>, head: Head) {
+    let (ledger, directory) = (&context.replica.ledger, &context.replica.directory);
+    if head.may_follow_last_position(directory)
+        && let Some(latest) = ledger.get_latest_head(head.key.unit)
+        && let (mut wrapper, encoded) = split_bundle_item(&latest.item.bytes)
+        && latest.key.epoch < head.key.epoch
+        && !std::mem::replace(&mut wrapper.is_report, true)
+    {
+        let (key, item) = (
+            latest.key,
+            wrap_bundle(wrapper, encoded, latest.item.member_count),
+        );
+        hold_report(context, key, item);
+    }
+    context.replica.ledger.set_head(head);
+}
+
+/// `item` has a verified run of `key`.
+fn hold_report(
+    context: &mut View<impl Writes<Outputs> + Writes<Replica>>,
+    key: KeyId,
+    item: Arc<HeadItem>,
+) {
+    if let Ok(bundle) = context.decode_bundle(split_bundle_item(&item.bytes).1)
+        && let Some(run) = bundle.find_run(key)
+    {
+        (context.replica).add_report(run, item, &mut context.outputs);
     }
 }
 
@@ -168,3 +197,6 @@ fn wrap_bundle(wrapper: Wrapper, encoded: &[u8], member_count: usize) -> Arc<Hea
         bytes: bytes.into(),
     })
 }
+
+#[cfg(test)]
+mod tests;

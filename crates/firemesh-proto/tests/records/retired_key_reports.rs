@@ -81,9 +81,7 @@ fn group_that_was_away_gets_the_last_position_of_a_retired_unit_over_a_lossy_cha
     }
 }
 
-/// The known issue "A retired unit's outdated position".
 #[test]
-#[should_panic(expected = "the position is outdated")]
 fn node_that_was_away_gets_the_last_position_of_a_unit_whose_new_key_has_no_fix() {
     let mut mesh = Mesh::start(3);
     mesh.nodes[2].partition = 1;
@@ -102,6 +100,19 @@ fn node_that_was_away_gets_the_last_position_of_a_unit_whose_new_key_has_no_fix(
     mesh.nodes[2].partition = 0;
     let is_fetched = mesh.run_until(40, has_same_last_fix);
     assert!(is_fetched, "the position is outdated");
+    for is_disk_lost in [false, true] {
+        mesh.run_for(15);
+        mesh.kill_node(2);
+        // With its disk, the node needs no neighbour.
+        mesh.nodes[2].partition = u8::from(!is_disk_lost);
+        mesh.nodes[2].files.retain(|_, _| !is_disk_lost);
+        mesh.start_node(2);
+        mesh.run_for(20);
+        assert!(
+            has_same_last_fix(&mesh.nodes),
+            "is_disk_lost = {is_disk_lost}"
+        );
+    }
 }
 
 const TIME_ERROR_MS: i64 = 600_000;

@@ -1,4 +1,4 @@
-//! Updates under a retired key that are later than the unit's entry.
+//! Updates under a retired key that are later than the unit's entry, or than its last position.
 //!
 //! A node that was away cannot tell a crew's true last position from a thief's. So such an update
 //! never becomes the entry, nor the head that a node without one is given. It is held and reconciled
@@ -15,18 +15,21 @@ use crate::ledger::{Head, HeadItem};
 use crate::picture::build_entry;
 
 impl Replica {
-    /// Returns whether `run` is under a retired key, and later than the unit's head and report. It has an
+    /// Returns whether `run` is under a retired key, and may be the unit's last position. It has an
     /// age offset of `slot_count`, which no signature covers, and so cannot make an earlier run the later.
     pub fn is_later_report(&self, run: &Run, slot_count: Slot) -> bool {
         let (key, slot) = (run.certificate.key, run.head().slot());
+        let order = (key.epoch, slot.saturating_sub(slot_count));
+        let is_earlier = |held: &Head| {
+            let max_signed_slot = held.signed_slot.max(held.max_used_slot.saturating_add(1));
+            (held.get_order() < order || held.may_follow_last_position(&self.directory))
+                && (slot_count == 0 || held.key != key || max_signed_slot <= slot)
+        };
         self.is_retired(key)
-            && (self.ledger.get_latest_head(key.unit)).is_some_and(|latest| {
-                let max_signed_slot = latest
-                    .signed_slot
-                    .max(latest.max_used_slot.saturating_add(1));
-                latest.get_order() < (key.epoch, slot.saturating_sub(slot_count))
-                    && (slot_count == 0 || (latest.key.epoch, max_signed_slot) <= (key.epoch, slot))
-            })
+            && self
+                .ledger
+                .get_last_position(key.unit, &self.directory)
+                .is_some_and(is_earlier)
     }
 
     /// Takes a verified `run` for which `is_later_report` holds, or the held one with a new age offset.

@@ -154,11 +154,17 @@ impl Replica {
             self.picture.age_offsets.retain_offsets(&held);
         }
         let cutoff = Timing::new(&self.identity.incident).get_silence_cutoff(time.slot);
-        let offset_heads = (self.ledger.iter_heads()).filter(|head| head.slot != head.signed_slot);
+        // The history lacks a live head's offset, and is read too late for the report that needs that head.
+        let live_heads = self.ledger.iter_heads().filter(|head| {
+            let last = self
+                .ledger
+                .get_last_position(head.key.unit, &self.directory);
+            head.slot != head.signed_slot || last.is_some_and(|last| last.key < head.key)
+        });
         let heads = self
             .ledger
             .iter_silent_heads(cutoff, &self.directory)
-            .chain(offset_heads);
+            .chain(live_heads);
         let kept =
             (stored.items.iter()).filter(|(_, item)| !item.is_from_history || has_stored_offset);
         let items = heads

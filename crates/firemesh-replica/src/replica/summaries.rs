@@ -17,6 +17,8 @@ const RECENT_RETIRED_SLOT: Slot = 1;
 /// Above the lag of any head under a current key.
 const RETIRED_HEAD_LAG: u64 = 1 << 30;
 
+/// Stands for a head under the current key that has no position, and no report beside it.
+const NO_REPORT_SLOT: Slot = RECENT_RETIRED_SLOT + 1;
 /// Of a first certificate on air.
 const CERTIFICATE_BYTES: usize = 370;
 
@@ -135,7 +137,8 @@ impl Replica {
         let is_requested = |&(unit, slot): &(UnitId, Slot)| match self.directory.has_current(unit) {
             true => slot < self.directory.to_unit_cutoff(unit, cutoff),
             false => {
-                (self.ledger.get_latest_head(unit)).is_none_or(|head| head.slot < cutoff)
+                (self.ledger.get_last_position(unit, &self.directory))
+                    .is_none_or(|head| head.slot < cutoff)
                     && !self.directory.get_certificates(unit).is_empty()
             }
         };
@@ -170,7 +173,7 @@ impl Replica {
     fn summarize_heads(&self, cutoff: Slot) -> (u16, u64) {
         let summary = self.ledger.summarize_heads(cutoff, &self.directory);
         (self.iter_units_with_retired_key())
-            .filter_map(|unit| self.ledger.get_latest_head(unit))
+            .filter_map(|unit| self.ledger.get_last_position(unit, &self.directory))
             .filter(|head| !self.directory.is_current(head.key))
             .fold(summary, |(count, lag), head| {
                 let key_lag = RETIRED_HEAD_LAG * self.count_later_keys(head.key);
@@ -180,7 +183,18 @@ impl Replica {
 
     /// Returns the slot with which a request names what the node holds of the unit, or 0 for nothing.
     fn get_requested_slot(&self, unit: UnitId, cutoff: Slot) -> Slot {
-        match self.ledger.get_latest_head(unit) {
+        let (head, latest) = (
+            self.ledger.get_head(unit),
+            self.ledger.get_last_position(unit, &self.directory),
+        );
+        let is_current = |head: &Head| self.directory.is_current(head.key);
+        match head.filter(|head| head.may_follow_last_position(&self.directory)) {
+            // A request has one slot for a unit, so it names the head or the report at random.
+            Some(head) if mix_pair(cutoff, 0).is_multiple_of(2) => return head.slot,
+            Some(_) if latest.is_some_and(is_current) => return NO_REPORT_SLOT,
+            _ => {}
+        }
+        match latest {
             Some(head) if self.directory.is_current(head.key) || head.slot < cutoff => {
                 self.to_compared_slot(head)
             }
@@ -197,15 +211,17 @@ impl Replica {
         requested_slot: Slot,
         cutoff: Slot,
     ) -> Option<&Head> {
-        let head = match requested_slot {
+        let head = self.ledger.get_head(unit);
+        let candidates = match requested_slot {
             // A requester without a head takes no report.
-            0 => self.ledger.get_head(unit),
-            RECENT_RETIRED_SLOT => {
-                (self.ledger.get_head(unit)).filter(|head| self.directory.is_current(head.key))
-            }
-            _ => self.ledger.get_latest_head(unit),
+            0 => [head, None],
+            RECENT_RETIRED_SLOT => [
+                head.filter(|head| self.directory.is_current(head.key)),
+                None,
+            ],
+            _ => [self.ledger.get_last_position(unit, &self.directory), head],
         };
-        head.filter(|head| {
+        candidates.into_iter().flatten().find(|head| {
             let cutoff = match self.directory.is_current(head.key) {
                 true => self.directory.to_unit_cutoff(unit, cutoff),
                 false => cutoff,
