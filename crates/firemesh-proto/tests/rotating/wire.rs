@@ -267,6 +267,7 @@ proptest! {
             + broadcast.polls.iter().map(Poll::measure_length).sum::<usize>()
             + items.iter().map(|item| item.len() + 2).sum::<usize>()
             + broadcast.digest.as_ref().map_or(0, Digest::estimate_length)
+            + broadcast.proposal.as_ref().map_or(0, |proposal| proposal.encode().len())
             + broadcast.parity.as_ref().map_or(0, |parity| {
                 parity.symbols.len() + Parity::estimate_window_length(parity.window.len())
             });
