@@ -58,7 +58,7 @@ fn main() {
 
 fn prepare_keys(keys: &[PublicKey]) {
     let size = TableSize::from_key_count(keys.len());
-    keys.iter().for_each(|key| key.prepare(size));
+    PublicKey::prepare_all(&Vec::from_iter(keys), size);
 }
 
 fn create_secret_keys() -> Vec<SecretKey> {

@@ -103,7 +103,20 @@ impl PublicKey {
 
     /// Builds the table for verification now, if the cache has room.
     pub fn prepare(&self, size: TableSize) {
-        TABLE_CACHE.insert_table(&self.table, &self.points, size);
+        Self::prepare_all(&[self], size);
+    }
+
+    /// As [`PublicKey::prepare`] for each of `keys`, in a part of the time.
+    pub fn prepare_all(keys: &[&Self], size: TableSize) {
+        /// They share each inversion, and need about 1 MB meanwhile.
+        const BATCH_KEY_COUNT: usize = 64;
+        let keys = Vec::from_iter(keys.iter().filter(|key| !key.is_prepared()));
+        for batch in keys.chunks(BATCH_KEY_COUNT) {
+            let points = Vec::from_iter(batch.iter().map(|key| &key.points));
+            for (key, table) in batch.iter().zip(KeyTable::build_all(&points, size)) {
+                TABLE_CACHE.insert_table(&key.table, size, || table);
+            }
+        }
     }
 
     pub fn is_prepared(&self) -> bool {

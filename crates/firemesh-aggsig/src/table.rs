@@ -51,29 +51,22 @@ impl TableSize {
 }
 
 impl KeyTable {
-    pub fn new([x, y]: &[G2Affine; 2], size: TableSize) -> Self {
-        let (column_bits, column_count) = (size as usize, size.get_column_count());
-        let powers = std::iter::successors(Some(y.to_jacobian()), |power| Some(power.double()));
-        let powers = Vec::from_iter(powers.take(u128::BITS as usize));
-        let exponents = (0..column_bits - 1).map(|bit| 1 + bit * column_count);
-        let highest_term = powers[1 + (column_bits - 1) * column_count];
-        let mut entries =
-            vec![(exponents.clone()).fold(highest_term, |sum, exponent| sum + -powers[exponent])];
-        // Setting a bit adds twice its term.
-        let steps = Vec::from_iter(exponents.map(|exponent| powers[exponent + 1]));
-        for step in G2::to_affine_batch(&steps) {
-            for index in 0..entries.len() {
-                entries.push(entries[index].add_affine(&step));
-            }
-        }
-        let first_offset = (powers[127] + -powers[1]).add_affine(x);
-        let offsets =
-            std::iter::successors(Some(first_offset), |offset| Some(offset.add_affine(y)));
-        entries.extend(offsets.take(4));
+    pub fn new(points: &[G2Affine; 2], size: TableSize) -> Self {
+        let [x, y] = points.map(G2Affine::to_jacobian);
+        let entries = compute_entries(x, y, size).expect("blst adds any points");
         Self {
             size,
             entries: G2::to_affine_batch(&entries).into(),
         }
+    }
+
+    /// As `new` for each of `keys`, which share vector registers if there are enough.
+    pub fn build_all(keys: &[&[G2Affine; 2]], size: TableSize) -> Vec<Self> {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(tables) = crate::simd::compute_table_entries(keys, size) {
+            return Vec::from_iter(tables.into_iter().map(|entries| Self { size, entries }));
+        }
+        Vec::from_iter(keys.iter().map(|points| Self::new(points, size)))
     }
 
     /// Returns the terms whose weighted sum is the sum of `X + c*Y` over `members`.
@@ -100,6 +93,68 @@ impl KeyTable {
         }
         Columns(columns)
     }
+}
+
+/// One point of each of one or more keys. An operation returns `None` if its formula excludes the operands.
+pub trait TablePoint: Clone {
+    /// The form that is cheapest to add many times.
+    type Addend;
+
+    fn to_addends(points: Vec<Self>) -> Vec<Self::Addend>;
+    fn add_point(&self, addend: &Self::Addend) -> Option<Self>;
+    fn double_point(&self) -> Option<Self>;
+    fn negate_point(&self) -> Self;
+}
+
+impl TablePoint for G2 {
+    type Addend = G2Affine;
+
+    fn to_addends(points: Vec<Self>) -> Vec<G2Affine> {
+        Self::to_affine_batch(&points)
+    }
+
+    fn add_point(&self, addend: &G2Affine) -> Option<Self> {
+        Some(self.add_affine(addend))
+    }
+
+    fn double_point(&self) -> Option<Self> {
+        Some(self.double())
+    }
+
+    fn negate_point(&self) -> Self {
+        -*self
+    }
+}
+
+/// Returns the entries of the table of the key `x`, `y`.
+pub fn compute_entries<P: TablePoint>(x: P, y: P, size: TableSize) -> Option<Vec<P>> {
+    let (column_bits, column_count) = (size as usize, size.get_column_count());
+    // The term of a clear bit is -2^(1 + bit * column_count) Y, and setting it adds the next power.
+    let (mut power, mut terms, mut steps) = (y.clone(), Vec::new(), Vec::new());
+    for exponent in 0..u128::BITS as usize - 1 {
+        power = power.double_point()?;
+        match (exponent % column_count, exponent / column_count) {
+            (0, bit) if bit < column_bits => terms.push(power.negate_point()),
+            (1, bit) if bit < column_bits - 1 => steps.push(power.clone()),
+            _ => {}
+        }
+    }
+    let highest_term = terms.pop()?.negate_point();
+    let addends = P::to_addends([vec![x, y], terms, steps].concat());
+    let ([x, y], addends) = addends.split_first_chunk()?;
+    let (terms, steps) = addends.split_at(column_bits - 1);
+    let mut entries = vec![(terms.iter()).try_fold(highest_term, |sum, term| sum.add_point(term))?];
+    for step in steps {
+        for index in 0..entries.len() {
+            entries.push(entries[index].add_point(step)?);
+        }
+    }
+    let mut offset = power.add_point(&terms[0])?;
+    for addend in [x, y, y, y] {
+        offset = offset.add_point(addend)?;
+        entries.push(offset.clone());
+    }
+    Some(entries)
 }
 
 impl Columns<'_> {

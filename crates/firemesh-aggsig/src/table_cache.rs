@@ -79,7 +79,8 @@ impl TableCache {
         (entry.last_use).store(self.use_count.fetch_add(1, Relaxed), Relaxed);
         entry.get_table().or_else(|| {
             let is_frequent = entry.miss_count.fetch_add(1, Relaxed) + 1 >= MIN_USE_COUNT;
-            is_frequent.then(|| self.insert_table(entry, points, TableSize::Small))?
+            let build_table = || KeyTable::new(points, TableSize::Small);
+            is_frequent.then(|| self.insert_table(entry, TableSize::Small, build_table))?
         })
     }
 
@@ -87,8 +88,8 @@ impl TableCache {
     pub fn insert_table(
         &self,
         entry: &Arc<CacheEntry>,
-        points: &[G2Affine; 2],
         size: TableSize,
+        build_table: impl FnOnce() -> KeyTable,
     ) -> Option<Arc<KeyTable>> {
         let mut residents = lock(&self.residents);
         if let Some(table) = entry.get_table() {
@@ -113,7 +114,7 @@ impl TableCache {
         // Only the users of this key wait for the build.
         let mut table = lock(&entry.table);
         drop(residents);
-        Some(table.insert(Arc::new(KeyTable::new(points, size))).clone())
+        Some(table.insert(Arc::new(build_table())).clone())
     }
 }
 

@@ -58,7 +58,7 @@ impl Roster {
         })
     }
 
-    /// Does the one-time work of checking aggregate signatures, about 0.2 ms for each key.
+    /// Does the one-time work of checking aggregate signatures, up to 0.2 ms for each key.
     /// Most units of a roster above `MAX_PREPARED_KEY_COUNT` cannot be running, so repeated checks do it.
     pub fn prepare_verification(&self) {
         if self.certificates.len() > LARGE_ROSTER_KEY_COUNT {
@@ -68,9 +68,8 @@ impl Roster {
             return;
         }
         let size = aggsig::TableSize::from_key_count(self.certificates.len());
-        for certificate in &self.certificates {
-            certificate.aggregate_key.prepare(size);
-        }
+        let keys = (self.certificates.iter()).map(|certificate| &certificate.aggregate_key);
+        aggsig::PublicKey::prepare_all(&Vec::from_iter(keys), size);
     }
 
     pub(crate) fn sign(

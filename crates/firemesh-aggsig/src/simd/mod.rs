@@ -8,6 +8,7 @@ mod field;
 mod float;
 mod integer;
 mod pairing;
+mod tables;
 #[allow(unsafe_code)]
 mod vector;
 
@@ -18,6 +19,7 @@ use self::field::{Field, Fp2};
 use self::float::FloatField;
 use self::integer::IntegerField;
 pub use self::pairing::multiply_pairings;
+pub use self::tables::compute_table_entries;
 use self::vector::LANE_COUNT;
 use crate::curve::{G2Affine, invert_field_element};
 use crate::table::Term;
@@ -205,16 +207,21 @@ impl<F: Field> Points<F> {
     #[inline(always)]
     fn add_points(&mut self, addend: &Self, inverse_norm: &F, active_mask: u8) {
         let inverse = addend.x.subtract(&self.x).invert(inverse_norm);
-        let slope = inverse.multiply(&addend.y.subtract(&self.y));
-        let x = slope.square().subtract(&self.x.add(&addend.x)).reduce();
-        let y = slope.multiply(&self.x.subtract(&x)).subtract(&self.y);
-        let y = y.reduce();
+        let sum = self.follow_line(&inverse.multiply(&addend.y.subtract(&self.y)), &addend.x);
         if active_mask.count_ones() as usize == LANE_COUNT {
-            *self = Self { x, y };
+            *self = sum;
         } else {
-            self.x.replace_lanes(active_mask, &x);
-            self.y.replace_lanes(active_mask, &y);
+            self.x.replace_lanes(active_mask, &sum.x);
+            self.y.replace_lanes(active_mask, &sum.y);
         }
+    }
+
+    /// Returns the sum with the point at `other_x` on the line through `self`.
+    #[inline(always)]
+    fn follow_line(&self, slope: &Fp2<F>, other_x: &Fp2<F>) -> Self {
+        let x = slope.square().subtract(&self.x.add(other_x)).reduce();
+        let y = slope.multiply(&self.x.subtract(&x)).subtract(&self.y);
+        Self { x, y: y.reduce() }
     }
 }
 
