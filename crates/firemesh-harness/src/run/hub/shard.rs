@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use firemesh_check::record::HarnessMicros;
 use firemesh_node::clock::read_monotonic_clock;
-use firemesh_node::radio::stand_in::wire::{FromNode, MessageReader};
+use firemesh_node::radio::stand_in::wire::{FromNode, MessageReader, ToNode, append_message};
 use rustix::event::{EventfdFlags, epoll, eventfd};
 
 use super::ReportSink;
@@ -200,9 +200,13 @@ impl SocketTable {
         let mut dropped_frame_count = 0;
         for connection in self.connections.values_mut() {
             let radio = connection.process.radio;
+            let mut arrival = Some(ToNode::Arrival(batch.tick.machine_time));
             let transmissions = batch.transmissions.iter();
             for transmission in transmissions.filter(|item| item.receivers.contains(radio)) {
                 if connection.is_ready && connection.has_room() && !is_stale {
+                    if let Some(message) = arrival.take() {
+                        append_message(&mut connection.backlog, &message);
+                    }
                     connection.backlog.extend_from_slice(&transmission.messages);
                 } else if connection.is_ready && !connection.is_paused {
                     dropped_frame_count += transmission.frame_count;

@@ -93,6 +93,7 @@ impl Radio for StandInRadio {
         while let Some(message) = self.reader.take_message()? {
             deliver(match message {
                 ToNode::Frame(frame) => RadioEvent::Frame(frame),
+                ToNode::Arrival(time) => RadioEvent::Arrival(time),
                 ToNode::FramesSent(frame_count) => RadioEvent::FramesSent(frame_count),
                 ToNode::Dwell(index) if self.dwell_index.replace(index) == Some(index) => continue,
                 ToNode::Dwell(index) => RadioEvent::Dwell(index),

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToNode<'a> {
     Frame(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The tick in which the following frames left the air, as the kernel stamps a datagram.
+    Arrival(Monotonic),
     FramesSent(usize),
     /// Precedes the frames and send reports of a hopping radio, whether or not it has changed.
     Dwell(u64),
