@@ -61,5 +61,26 @@ In `hard-heal-600` a full channel leaves 14 digests a second, too few to carry a
 | None | 2,017; 5,200; 3,889 | 13,537; 361; 102,830 |
 | A tenth of the early copies under congestion. They take 40 kB/s then, as much as the first copies, and I expected a gain | 4,083; 7,408; 37,117 | 27,238; 9,516; 189,093 |
 | That, and dropping bundles whose first fix is late | 12,288; 20,283; 4,447 | 30,521; 48,903; 17,930 |
+| None, in a later build | 36,170; 88,658; 2,855 | 62,648; 4,135; 96,364 |
+| No lag of the snapshot for new units while the sets differ | 25,254; 30,860; 32,646 | 6,595; 10,784; 203,234 |
+| That for link reports too. The pictures then kept differing, and a partition went from 58; 1,208; 390 to 7,273; 8,099; 172 | 5,510; 24,820; 55,140 | 2,646; 6,109; 57,344 |
 
 New drones that follow the collector with the longest poll made as many small bundles as before. They sign in their id's slot until they have a picture, and that slot's collectors are out of their range.
+An origin that leaves a silent collector after 150 ms, for one that polls, gained nothing in a partition: 417 to 43,778 late pairs on six seeds, against 58 to 63,212.
+
+## The steady state
+
+With a latency of 7 to 17 ms, the calm channel is 76 to 85% full, against 70% without. A half second in which the jammer happens to take 55% of the dwells then draws repeats, early copies, backups and pulls for 120% of it.
+Bundles of stragglers are two thirds of all, and cost as much as the large ones. No trial lowered the load without lengthening the tail. Each row has `ip-wifi-600` with that latency, for 28 to 30 s on seeds 2001 to 2004.
+
+| Trial | Late pairs | Mean of each second's greatest latency (ms) | Airtime, with the start |
+| --- | --- | --- | --- |
+| None (kept) | 0; 0; 0; 0 | 2,624 | 75.6% |
+| Covered listeners pull 200 ms later | 0; 0; 127; 2 | 2,686 | 75.6% |
+| Unconfirmed bundles of up to 250 bytes ride on probes and polls | 0; 336; 0; 4,756 | 2,591 | 77.2% |
+| A first bundle waits 100 ms longer for expected origins | 0; 0; 248; 41 | 2,683 | 76.4% |
+| Later bundles wait 90 ms longer for them | 0; 0; 0; 2,518 | 2,676 | 75.8% |
+| Early copies cost ten times as much | 20; 82; 229; 14,805 | 2,822 | 74.8% |
+| No probes once every item has arrived | 0; 88; 56; 180 | 2,672 | 76.0% |
+
+**What stands in the way after a start** is the first three seconds. The crews' radios still hold their backlog, the first drones forward the crews' old bundles, and polls come so late that a run gets 1.3 uplinks, not 1.7. A fifth of the runs is lost.

@@ -24,6 +24,8 @@ const RANGE_STEP: f32 = 1.04;
 const RANGE_MARGIN: f32 = 0.99;
 /// It spans the snapshot's lag, a signing interval and one missed run.
 const MAX_EXTRAPOLATION_MS: u64 = 7000;
+/// A proposed forwarder covers no unit if its last run is older, unless it is a candidate.
+const MAX_PROPOSED_AGE_MS: Ms = 10_000;
 /// A receiver at rest reports less than this.
 const MAX_STATIONARY_MPS: f64 = 1.0;
 /// If fewer of the units are late, the cause is theirs and not the channel's.
@@ -291,6 +293,15 @@ impl ForwarderSelector {
         let mut topology = self.topology.clone();
         let forwarders =
             &FixedBitSet::from_iter(forwarders.map(UnitId::to_index)) & &topology.known;
+        // A unit may be live although this node has missed a few of its runs.
+        let min_slot = (self.timing.to_first_slot(round))
+            .saturating_sub(self.timing.count_slots(MAX_PROPOSED_AGE_MS));
+        let forwarders = FixedBitSet::from_iter(forwarders.ones().filter(|unit| {
+            self.sites
+                .get(*unit)
+                .is_none_or(|site| site.slot >= min_slot)
+                || topology.candidates[*unit]
+        }));
         topology.candidates.union_with(&forwarders);
         // A range is rounded down, and the other node's may be the next step.
         topology.ranges_m = topology.ranges_m.map(|range_m| range_m * RANGE_STEP);

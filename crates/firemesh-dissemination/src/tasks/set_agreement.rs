@@ -146,7 +146,7 @@ impl SetAgreement {
         })
     }
 
-    /// A node with a picture adds what the set lacks in that, so that no proposal takes a forwarder from any unit.
+    /// A node with a picture adds what the set lacks in that, so that no proposal leaves a unit without a live forwarder.
     fn try_adopt(&self, context: &mut Context, proposal: &Proposal) -> bool {
         let mut forwarders = proposal.forwarders.clone();
         if let Some(own) = self.own.as_ref().filter(|own| own.forwarders != forwarders) {
@@ -282,6 +282,15 @@ mod tests {
         let mut node = Node::new(true);
         node.handle_proposal(5, &[5], MAJORITY_RANK);
         assert!(matches!(node.list_forwarders()[..], [5, 10..20]));
+    }
+
+    #[test]
+    fn a_proposed_unit_that_is_silent_covers_no_unit() {
+        let mut node = Node::new(true);
+        node.context.selector.topology.candidates.remove(15);
+        node.handle_proposal(5, &[5, 15], MAJORITY_RANK);
+        let forwarders = node.list_forwarders();
+        assert!(forwarders.iter().any(|unit| *unit >= 10 && *unit != 15));
     }
 
     #[test]
