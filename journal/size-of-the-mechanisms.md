@@ -1,6 +1,6 @@
 # The size of time, reconciliation and forks
 
-The aim was 4,200 lines for the three, half of an estimate of 8,400 for version 0.3.0. **It is missed: they have 8,321.**
+The aim was 4,200 lines for the three, half of an estimate of 8,400 for version 0.3.0. **It is missed: they have 8,487.**
 
 ## Method
 
@@ -17,9 +17,9 @@ the history's storage, the ledger and the proofs' encoding are left out at every
 | --- | --- | --- | --- | --- | --- |
 | 95abf6d (0.3.0) | 2,581 | 3,031 | 1,948 | 7,560 | 6,177 |
 | 2de1f528 (0.4.0) | 2,229 | 3,667 | 2,061 | 7,957 | 6,484 |
-| With the changes below | 2,355 | 3,683 | 2,283 | 8,321 | 6,786 |
+| 7163d206 | 2,389 | 3,808 | 2,290 | 8,487 | 6,918 |
 
-The growth since 0.4.0 is [the audit of evicted history](history-beyond-memory.md), the reports that moved into `wrapped_heads`, and [each task's list of parts](protocol-crates.md#the-tasks-access-to-the-state).
+The growth since 0.4.0 is mostly [the audit of evicted history](history-beyond-memory.md), the reports under retired keys, which are now in `wrapped_heads`, and [each task's list of parts](protocol-crates.md#the-tasks-access-to-the-state).
 
 ## What could be deleted
 
