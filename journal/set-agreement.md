@@ -38,7 +38,9 @@ Single late pairs of other runs showed two more steps. These rows are shortened 
 | --- | --- | --- |
 | The changes above | 10; 0; 2,077 | 2,595; 11,059; 162 |
 | Headroom: repeats and backups follow the measured delay, not the picture. A partition or a dead collector made the picture stale on an idle channel, and origins then repeated every 700 ms | 10; 0; 661 | 1,526; 0; 0 |
-| A forwarder that does not answer a bundle within 300 ms is replaced. A pull took over 700 ms in a fifth of the cases, because it needs a digest. It costs 3 points of airtime during a partition | 0; 0; 0 | 1,895; 0; 0 |
+| A forwarder that does not answer a bundle within 300 ms is replaced. A pull took over 700 ms in a fifth of the cases, because it needs a digest. | 0; 0; 0 | 1,895; 0; 0 |
+
+At first a replacement was judged by the same bundles 40 ms later, so a partition made nodes replace up to 59 drones in turn, for 3 points of airtime. It now has a timeout of its own.
 
 ## Hopping radios
 

@@ -59,6 +59,8 @@ impl Failover {
             }
         }
         self.replaced = replaced;
+        // The replacements have had no time to answer the same bundles.
+        self.check_ms = context.now_ms + get_response_timeout_ms(context);
         let missed = context.store.iter_live().filter(|(item, live)| {
             !live.is_pushed
                 && !live.units.is_empty()
@@ -69,6 +71,10 @@ impl Failover {
             context.push_item(id, false);
         }
     }
+}
+
+fn get_response_timeout_ms(context: &Context) -> Ms {
+    RESPONSE_TIMEOUT_MS + RESPONSE_DELAY_COUNT * context.peers.delay_ms
 }
 
 /// Returns the forwarders in range that have sent no frame since a bundle of their round reached them,
@@ -84,8 +90,7 @@ fn list_unresponsive(context: &Context) -> Vec<(UnitId, Ms)> {
                 .topology
                 .is_linked(first.to_index(), second.to_index())
     };
-    let last_ms =
-        activity.overheard_ms - RESPONSE_TIMEOUT_MS - RESPONSE_DELAY_COUNT * context.peers.delay_ms;
+    let last_ms = activity.overheard_ms - get_response_timeout_ms(context);
     let bundles = context.store.iter_live().filter(|(item, live)| {
         !live.units.is_empty()
             && context.timing.is_global_slot(live.slot)
@@ -197,6 +202,25 @@ mod tests {
                 "silence_ms = {silence_ms}"
             );
         }
+    }
+
+    #[test]
+    fn a_replacement_has_a_timeout_of_its_own() {
+        let (mut context, mut failover) = (create_standby(), Failover::default());
+        let (now_ms, round) = (context.now_ms, context.get_round());
+        context.store.count_copy(now_ms + 10, ITEM_ID, UnitId(2));
+        context.selector.topology.candidates.remove(0);
+        for _ in 0..2 {
+            (context.selector.topology).add_unit([500.0, 0.0], true, true);
+        }
+        let mut count_forwarders = |age_ms| {
+            set_slot_age(&mut context, age_ms);
+            context.activity.overheard_ms = context.now_ms;
+            failover.poll(&mut context.narrow());
+            context.selector.iter_forwarders(round).count()
+        };
+        let [first_count, early_count] = [350, 450].map(&mut count_forwarders);
+        assert_eq!(early_count, first_count);
     }
 
     #[test]
