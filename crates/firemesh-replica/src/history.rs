@@ -45,7 +45,7 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(timing: Timing, stored_segments: &[Slot]) -> Self {
+    pub fn new(timing: Timing, unit_count: usize, stored_segments: &[Slot]) -> Self {
         let segments = BTreeSet::from_iter(stored_segments.iter().copied());
         Self {
             coverage: CoverageIndex::new(timing),
@@ -53,7 +53,7 @@ impl History {
                 .saturating_sub(timing.count_slots(SEARCH_TIMEOUT_MS)),
             oldest_slot: 0,
             timing,
-            cache: HistoryCache::default(),
+            cache: HistoryCache::new(unit_count),
             reloads: ReloadQueue::default(),
             segment_slots: BTreeMap::new(),
             unread: segments.iter().copied().collect(),
@@ -387,7 +387,7 @@ mod tests {
     fn a_bundle_is_held_after_32_minutes_of_operation() {
         let timing = Timing::from_slot_ms(500);
         let is_held_after = |minute_count: Ms| {
-            let mut history = History::new(timing, &[]);
+            let mut history = History::new(timing, 1, &[]);
             for slot in 0..timing.count_slots(minute_count * 60_000) {
                 history.append_item(slot, slot, &[0; 2].into(), &mut Vec::new());
                 history.remove_expired(slot, &mut Vec::new());

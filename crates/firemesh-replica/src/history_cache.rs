@@ -9,22 +9,42 @@ use firemesh_types::Slot;
 
 /// The whole history of about 750 units.
 const MAX_RESIDENT_BYTES: usize = 16 << 20;
+/// Each unit beyond this count takes its key's table, its track and its ledger from that, so that the
+/// node stays within 64 MiB.
+const FULL_CAPACITY_UNIT_COUNT: usize = 1200;
+const BYTES_PER_UNIT: usize = 12 << 10;
+/// The last 80 s of 2,400 units.
+const MIN_RESIDENT_BYTES: usize = 2 << 20;
 /// One unit's bundles of 30 minutes take up to half of this.
 const MAX_RELOADED_BYTES: usize = 2 << 20;
 
-#[derive(Default)]
 pub(crate) struct HistoryCache {
     /// Bundle items by slot. An evicted slot keeps its entry.
     items: BTreeMap<Slot, Vec<Arc<[u8]>>>,
     /// Earlier slots are evicted.
     first_resident_slot: Slot,
     resident_byte_count: usize,
+    max_resident_bytes: usize,
     /// The slot of each item of an evicted slot, in the order of insertion.
     reloaded_slots: VecDeque<Slot>,
     reloaded_byte_count: usize,
 }
 
 impl HistoryCache {
+    pub fn new(unit_count: usize) -> Self {
+        let unit_bytes = unit_count.saturating_sub(FULL_CAPACITY_UNIT_COUNT) * BYTES_PER_UNIT;
+        Self {
+            items: BTreeMap::new(),
+            first_resident_slot: 0,
+            resident_byte_count: 0,
+            max_resident_bytes: MAX_RESIDENT_BYTES
+                .saturating_sub(unit_bytes)
+                .max(MIN_RESIDENT_BYTES),
+            reloaded_slots: VecDeque::new(),
+            reloaded_byte_count: 0,
+        }
+    }
+
     pub fn get_first_resident_slot(&self) -> Slot {
         self.first_resident_slot
     }
@@ -49,7 +69,7 @@ impl HistoryCache {
             self.reloaded_slots.push_back(slot);
             items.push(item);
         }
-        while self.resident_byte_count > MAX_RESIDENT_BYTES
+        while self.resident_byte_count > self.max_resident_bytes
             && let Some((slot, items)) = self.items.range_mut(self.first_resident_slot..).next()
         {
             self.resident_byte_count -= count_bytes(&std::mem::take(items));
@@ -92,9 +112,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn large_roster_leaves_less_history_in_memory() {
+        let count_resident_mib = |unit_count| {
+            let mut cache = HistoryCache::new(unit_count);
+            (0..20).for_each(|slot| cache.insert_item(slot, vec![slot as u8; 1 << 20].into()));
+            20 - cache.get_first_resident_slot()
+        };
+        assert_eq!(
+            [1200, 1800, 2400, 8192].map(count_resident_mib),
+            [16, 8, 2, 2]
+        );
+    }
+
+    #[test]
     fn memory_is_bounded_and_resident_slots_are_complete() {
         let mut rng = ChaCha12Rng::seed_from_u64(1);
-        let (mut cache, mut inserted) = (HistoryCache::default(), Vec::new());
+        let (mut cache, mut inserted) = (HistoryCache::new(600), Vec::new());
         let mut eviction_count = 0;
         for step in 0..3000u64 {
             match rng.random_range(0..400) {

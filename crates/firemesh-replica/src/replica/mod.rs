@@ -113,7 +113,11 @@ impl Replica {
             spread: RecordSpread::default(),
             picture: Picture::default(),
             ledger: Ledger::default(),
-            history: History::new(Timing::new(incident), &stored.history_segments),
+            history: History::new(
+                Timing::new(incident),
+                boot.roster.certificates.len(),
+                &stored.history_segments,
+            ),
             hop_keyring: HopKeyring::default(),
             stored_heads: StoredHeads::default(),
             published_interval: None,
