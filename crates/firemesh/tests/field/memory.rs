@@ -19,9 +19,11 @@ use crate::receiver::Receiver;
 const MAX_MEMORY_MIB: u64 = 64;
 const UNIT_COUNT: usize = 5000;
 const SLOT_MS: u32 = 500;
+/// The filling of the history asks for this many slots at once.
+const WINDOW_SLOT_COUNT: Slot = 20;
 
-/// Ends `node` first, whose drop would otherwise print its whole picture.
-fn assert_within_memory_limit(node: Node) {
+/// Ends `node` first, whose drop would otherwise print its whole picture. Returns its peak in MiB.
+fn assert_within_memory_limit(node: Node) -> u64 {
     let status = fs::read_to_string(format!("/proc/{}/status", node.get_process_id())).unwrap();
     let mut words = status
         .split_whitespace()
@@ -30,6 +32,7 @@ fn assert_within_memory_limit(node: Node) {
     drop(node);
     println!("the peak is {peak_mib} MiB");
     assert!(peak_mib <= MAX_MEMORY_MIB, "the peak is {peak_mib} MiB");
+    peak_mib
 }
 
 fn sign_bundle(members: &[Identity], slot: Slot) -> Vec<u8> {
@@ -69,12 +72,12 @@ fn enroll_units(unit_count: usize) -> (Authority, Vec<Identity>) {
     (authority, identities)
 }
 
-/// Stores `slot_count` updates of each of `members` from about 200 s ago, within one window of the
-/// history's filling. Returns the number of bundles.
-fn write_history(directory: &Path, members: &[Identity], slot_count: Slot) -> usize {
+/// Stores an update of each of `members` in each of `slot_offsets` after the start of a window about
+/// 200 s ago. Returns the number of bundles.
+fn write_history(directory: &Path, members: &[Identity], slot_offsets: &[Slot]) -> usize {
     let time_ms = jiff::Timestamp::now().as_millisecond() - 200_000;
-    let first_slot = members[0].incident.to_slot(time_ms) / 20 * 20;
-    let slots = (first_slot..first_slot + slot_count).into_par_iter();
+    let first_slot = members[0].incident.to_slot(time_ms) / WINDOW_SLOT_COUNT * WINDOW_SLOT_COUNT;
+    let slots = slot_offsets.par_iter().map(|offset| first_slot + offset);
     let bundles: Vec<_> = slots
         .flat_map(|slot| (members.par_chunks(75)).map(move |members| sign_bundle(members, slot)))
         .collect();
@@ -107,7 +110,7 @@ fn write_keys(directory: &Path, authority: &Authority, identity: &Identity) {
 fn write_unit_directory(directory: &Path) {
     let (authority, identities) = enroll_units(UNIT_COUNT);
     write_keys(directory, &authority, &identities[0]);
-    write_history(directory, &identities[1..], 1);
+    write_history(directory, &identities[1..], &[0]);
 }
 
 /// Reads about 160 kbit/s, as at the edge of a wireless network, until the node ends.
@@ -174,16 +177,16 @@ fn upload_in_chunks_of_one_byte_stays_within_the_limit() {
     assert_within_memory_limit(node);
 }
 
-#[test]
-fn hub_that_fills_its_history_of_2400_units_stays_within_the_limit() {
+/// Returns the peak in MiB of a hub that fills ten updates of 2,400 units, `slot_interval` apart.
+fn measure_filling_hub(slot_interval: Slot) -> u64 {
     let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(4.0));
     let (authority, identities) = enroll_units(2400);
     for (name, identity) in ["hub", "gateway"].into_iter().zip(&identities) {
         write_keys(&fleet.get_path(name), &authority, identity);
     }
-    // They fill most of one response.
     let slot_count = 10;
-    let bundle_count = write_history(&fleet.get_path("gateway"), &identities[2..], slot_count);
+    let slot_offsets = Vec::from_iter((0..slot_count).map(|index| index * slot_interval));
+    let bundle_count = write_history(&fleet.get_path("gateway"), &identities[2..], &slot_offsets);
     let (host, position) = (allocate_host(), receiver.format_config());
     let config = format!("{position}\nbackhaul.listen = 'HOST:17602'");
     let hub = fleet.start_node_on_host("hub", host, &config);
@@ -195,5 +198,15 @@ fn hub_that_fills_its_history_of_2400_units_stays_within_the_limit() {
         let status = hub.get_json("/v1/status");
         (status["history_fill"]["bundle_count"].as_u64()? >= expected_count).then_some(())
     });
-    assert_within_memory_limit(hub);
+    assert_within_memory_limit(hub)
+}
+
+/// Decoded at once, the bundles of one window take 5 to 8 MiB.
+#[test]
+fn hub_that_fills_its_history_needs_no_more_memory_for_a_full_window() {
+    let [full_mib, sparse_mib] = [1, WINDOW_SLOT_COUNT].map(measure_filling_hub);
+    assert!(
+        full_mib <= sparse_mib + 3,
+        "{full_mib} MiB for one window, and {sparse_mib} MiB for ten"
+    );
 }
