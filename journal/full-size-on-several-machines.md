@@ -219,3 +219,65 @@ For the rest of the time a node waits for a frame or a timer. No thread waited o
   The channel is at 85% against 77% in `sim`, so imports get less, and the p99 is 13.1 s against 9.5. **The imports' airtime limits the next doubling, and memory is at its limit already.**
   The median node has 47 MiB, and the largest with a radio had 59 in an overloaded run. A hub that restarts and catches up passed 64 MiB in all six runs, and the command post did in the last. The cause was not traced.
   For the harness, the limit is the first machine, whose output grows with the frames times the machines, and whose record took 3.4 GB and two minutes to check.
+
+## Four nets again
+
+These answer question 10. Both have [the hub's fix](hub-memory-while-filling.md), batches of 10 ms, AVX-512, and a power cut of a gateway's machine from 86 to 93 s.
+
+| Seed | Machines | Further changes | Most steal of a machine | Harness lag | Late | Within 1.5 km | Silent units missed | p99 | Largest node |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2301 | 45 | | 34%, and over 20% on six | **433 ms**, so invalid | 1.5% | 0.31% | 15,768 | 15.5 s | 60.6 MiB |
+| 2305 | 42, chosen among 56 by their steal | [The gateways' budget](imports.md#a-power-cut), and [one agreed set](set-agreement.md) | 36% | 229 ms | **0.11%** | 0.011% | 16,984 | 12.7 s | 57.0 MiB |
+
+Every other promise held in both. The invalid runs are the hosts': the first machine was 48% busy, and a load test of 15 s found a steal of 10 to 61% on 15 machines of 56.
+A machine that stalls for 300 ms looks like congestion to every gateway. In the first run they then halved their imports for 4 s, and far pairs of the 12 s before were late.
+
+**The aim of 0.01% is missed by a factor of ten**, where `sim` has 0.0001% through the same kind of power cut. Of the late pairs of seed 2305, 69% waited for a skipped import, and most others were a net's own.
+Over half have a fix after the power cut, and the rest are spread over the run. Which last positions were missed was not traced.
+
+| Phase of seed 2305, ms | p50 | p90 | p99 | Last | Late pairs in which it is the largest |
+| --- | --- | --- | --- | --- | --- |
+| `signature` | 500 | 1,500 | 1,500 | 1,500 | |
+| `lost_uplink` | 0 | 0 | 0 | 2,000 | 1% |
+| `lost_bundle` | 0 | 8,000 | 10,001 | 16,000 | 69% |
+| `uplink_turn` | 76 | 112 | 152 | 302 | |
+| `uplink_air` | 7 | 17 | 30 | 189 | |
+| `uplink_repeats` | 0 | 218 | 438 | 1,276 | 5% |
+| `collector_hold` | 184 | 262 | 534 | 1,583 | 4% |
+| `node_queue` | 109 | 693 | 1,054 | 7,359 | |
+| `radio_queue` | 44 | 120 | 204 | 379 | |
+| `air` | 8 | 12 | 15 | 19 | |
+| `repeats` | 77 | 386 | 780 | 1,960 | 9% |
+| `pull` | 0 | 0 | 638 | 2,856 | 10% |
+| `verification` | 44 | 95 | 314 | 2,478 | 2% |
+| `backhaul` | 186 | 276 | 359 | 792 | |
+| Total, against a limit of 3,700, or 6,400 at the imports' share | 2,786 | 9,397 | 12,743 | 18,847 | |
+
+| Share of the time | Median | Worst |
+| --- | --- | --- |
+| A node computes | 4.1% | 15.9% |
+| It waits for a processor | 4.1%, and 9.9% at the observers that were late most often | 19.5% |
+| Its radio is on air | 0.04% | 3.7% |
+| Its radio waits for the air | 0.9% | 27% |
+| Its three writing threads are on disk, on average | 1.1% | |
+| A machine is busy | 38% | 70% |
+| of which steal | 4.6% | 36% |
+
+Otherwise a node waits for a frame or a timer. **The channel stands in the way.** It is 84% full against 78% in `sim`, with the same 20% for bundles: lost frames take 27 points, frame overhead 10, digests 8.6, uplinks 6.9, polls 4.6 and requests 2.7.
+A far unit is then imported every 10 s and not every 8, which leaves 2 s of its deadline. A larger share would make the nets' own updates late, and those alone already exceed the aim.
+Eight nets would double that cycle, so the next doubling needs fewer bytes for each import, or only the units near a net. The first machine sent 109 Mbit/s, and its launcher took 2.8 cores.
+
+## Messages again
+
+These answer question 11. Each seed ran `target/evacuation-600` and then the same without its emergencies and order, on eight machines. `messages` held in every run.
+
+| Code | Seed | Late pairs with messages | Without | Slowest emergency | Most steal of a machine |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0's live path, with the [viewer's](viewer-missed-updates.md) first three fixes and [one round for a message](messages.md#a-burst-of-emergencies) | 2302 | 246 | 565 | 0.5 s | 20% |
+| | 2303 | 35,127, invalid at a lag of 548 ms | 300 | 1.3 s | 41% |
+| | 2304 | 276 | 601 | 2.2 s | 32% |
+| 78a7a80a, with all fixes and one agreed set | 2321 | 2,632, most at 65 s | 603 | 0.8 s | 29% |
+| | 2322 | 38,676, all at the emergencies | 15,954 | 2.6 s | 39% |
+| | 2323 | 81,443, a quarter at the emergencies | 38,729 | 2.4 s | 39% |
+
+The viewer had at most 116 late pairs. `sim` of that commit had 0, 1,468, 0, 0 and 10 late pairs on seeds 2331 to 2335, against 0, 0, 2,125, 30 and 0 without the messages, and its slowest emergency took 1.8 s.
