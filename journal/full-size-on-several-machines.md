@@ -22,6 +22,7 @@ Each was written before its machines were started.
     The simulator models no memory and no harness, and the nodes need 160 cores. Forty-five machines were the fewest that gave a valid run.
 11. With the fixes for viewers and emergencies, do 601 real processes of `evacuation-600` have more late pairs than without its messages? Eight machines leave half of each idle.
 12. What does `blackbox incident` do on the live path of the next release, three times on eight machines, once with a power cut?
+13. The runs of question 11 with one agreed set had 25 to 130 times the late pairs of earlier ones, also without messages. Is that the machines or the code? Three builds alternate on the same eight machines.
 
 ## The machines
 
