@@ -44,7 +44,11 @@ def fetch_facts(device: Device, silent_ids: list[int]) -> Facts:
     }
     if "duty" in units[0]:
         messages = fetch_object(device.port, "/v1/messages")
-        facts |= {kind: messages[kind] for kind in ["emergencies", "orders", "texts"]}
+        for kind in ["emergencies", "orders", "texts"]:
+            # A later release may add fields.
+            facts[kind] = [
+                [each["id"], *field] for each in messages[kind] for field in each.items()
+            ]
         facts["zones"] = [
             [zone["id"], zone["geometry"], *(zone["properties"][key] for key in ZONE_FIELDS)]
             for zone in fetch_object(device.port, "/v1/zones")["features"]
