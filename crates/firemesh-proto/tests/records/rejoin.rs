@@ -491,3 +491,26 @@ fn missed_hop_key_is_recovered_while_the_fallback_key_is_jammed() {
         "the hop key is not recovered while the fallback key is jammed"
     );
 }
+
+/// The known issue "A hop key from a time that was ahead".
+#[test]
+#[should_panic(expected = "the unit is cut off")]
+fn unit_that_missed_a_hop_key_of_a_corrected_time_rejoins() {
+    const TIME_ERROR_MS: i64 = 600_000;
+    let mut mesh = Mesh::start(4);
+    mesh.kill_node(3);
+    (mesh.nodes.iter_mut()).for_each(|node| node.gnss_error_ms = TIME_ERROR_MS);
+    (0..3).for_each(|index| mesh.start_node(index));
+    mesh.run_for(60);
+    mesh.nodes[2].partition = 1;
+    let records = revoke_units(&mut mesh, 3..4, TIME_ERROR_MS);
+    mesh.submit_records(0, &records);
+    mesh.run_for(10);
+    assert_eq!(mesh.get_status(1).hop_key_epoch, 1);
+    (mesh.nodes.iter_mut()).for_each(|node| node.gnss_error_ms = 0);
+    mesh.run_for(60);
+    mesh.nodes[2].partition = 0;
+    mesh.run_for(60);
+    let epochs = [0, 1, 2].map(|index| mesh.get_status(index).hop_key_epoch);
+    assert_eq!(epochs, [epochs[0]; 3], "the unit is cut off");
+}
