@@ -18,6 +18,7 @@ use crate::parameters::*;
 use crate::rounds::RoundTiming;
 use crate::state::outbox::{GenerationId, Outgoing};
 use crate::state::peers::Peer;
+use crate::state::sparse::{Census, count_squares};
 use crate::state::store::LiveItem;
 use crate::state::verifications::{Verification, Verifier};
 use crate::view::parts::*;
@@ -67,6 +68,14 @@ impl NodeState {
             (self.timing.recent_stride, self.activity.stride_ms) = (stride, self.now_ms);
         }
         self.timing.stride = stride;
+        // The last forwarders are the first collectors of a sparse mesh.
+        if !self.timing.is_sparse {
+            self.selector.is_collector = self.selector.is_on_duty(self.time.slot);
+        }
+        self.timing.is_sparse = self.load.sparse.is_active();
+        if self.timing.is_sparse {
+            self.peers.delivery_ratios = SPARSE_DELIVERY_RATIOS;
+        }
         self.replica.set_timing(self.timing);
         self.selector.timing = self.timing;
     }
@@ -83,7 +92,7 @@ impl<A: Access> View<A> {
         }
     }
 
-    /// Call it once in each round. Crews' forwarder sets are not thinned, because that does not make them fit.
+    /// Call it once in each round. Crews' forwarder sets are not thinned: a mesh that they overload becomes sparse.
     pub fn update_thinning(&mut self)
     where
         A: Reads<Peers> + Reads<Replica> + Reads<Selector> + Writes<Load>,
@@ -97,6 +106,42 @@ impl<A: Access> View<A> {
             forwarder_count,
             self.peers.frame_loss,
         );
+        self.update_sparse();
+    }
+
+    fn update_sparse(&mut self)
+    where
+        A: Reads<Peers> + Reads<Replica> + Reads<Selector> + Writes<Load>,
+    {
+        let (directory, topology) = (&self.replica.directory, &self.selector.topology);
+        if !self.load.sparse.is_active() {
+            self.load.sparse.start_slot = self.time.slot;
+        }
+        // A sparse mesh's cutoff is long, so the units whose silence has caused it would count as live.
+        let cutoff = (self.timing.get_silence_cutoff(self.time.slot))
+            .max((self.load.sparse.start_slot).saturating_sub(self.timing.count_slots(SILENCE_MS)));
+        let census = Census {
+            uptime_ms: self.get_uptime_ms(),
+            has_drones: self.has_drones,
+            hears_only_crews: self.now_ms - self.peers.heard_ms < 2 * ROUND_MS
+                && !self.peers.iter().any(|peer| {
+                    self.now_ms - peer.heard_ms < SILENCE_MS && directory.is_long_range(peer.unit)
+                }),
+            roster_count: (directory.iter_current())
+                .filter(|unit| !directory.is_imported(*unit))
+                .count(),
+            known_count: topology.known.count_ones(..),
+            live_count: self
+                .iter_local_heads()
+                .filter(|head| head.slot >= cutoff)
+                .count(),
+            long_range_count: (self.iter_local_heads())
+                .filter(|head| head.slot >= cutoff && directory.is_long_range(head.key.unit))
+                .count(),
+            square_count: count_squares(topology),
+        };
+        let proposals = self.peers.list_signing_intervals(self.now_ms);
+        self.load.update_sparse(self.now_ms, &census, &proposals);
     }
 
     /// Returns whether the fleet's usual load nearly fills the channel, so that a queue is no sign of a surge.
@@ -156,6 +201,7 @@ impl<A: Access> View<A> {
     {
         (self.convergence.is_active(self.now_ms)
             && self.get_uptime_ms() >= STARTUP_MS
+            && !self.timing.is_sparse
             && !self.timing.has_long_slots())
         .then(|| self.now_ms - self.convergence.start_ms)
     }
@@ -295,7 +341,9 @@ impl<A: Access> View<A> {
             let contention =
                 self.peers.estimate_contention(now_ms) * (1.0 + self.load.get_queue_persistence());
             // One drone replaces many crews, so they leave it the channel.
-            let factor = if self.has_drones && !self.is_drone() {
+            let factor = if self.timing.is_sparse {
+                1.0
+            } else if self.has_drones && !self.is_drone() {
                 CREW_CONTENTION_FACTOR
             } else if self.is_drone() && self.is_saturated() {
                 THINNING_CONTENTION_FACTOR
@@ -382,8 +430,15 @@ impl<A: Access> View<A> {
     /// Returns how long a frame waits for a receipt if no other frame is heard in its dwell.
     pub fn get_receipt_wait_ms(&self) -> Ms
     where
-        A: Reads<Link> + Reads<Load> + Reads<Peers>,
+        A: Reads<Link> + Reads<Load> + Reads<Outbox> + Reads<Peers>,
     {
+        if self.timing.is_sparse {
+            let interval_ms = self.load.get_acknowledgement_interval_ms().unwrap_or(0);
+            let delay_ms = self.load.sparse.data_delay_ms.max(self.peers.delay_ms);
+            // After several losses in a row, the frames are more likely queued.
+            return (MAX_ACKNOWLEDGER_COUNT as Ms * interval_ms + delay_ms * 3 / 2)
+                << (self.outbox.loss_count / 3).min(3);
+        }
         if !self.link.radio.has_sensor() {
             return RECEIPT_TIMEOUT_MS
                 + RECEIPT_LATENCY_COUNT * self.peers.get_latency_ms()
@@ -574,6 +629,7 @@ impl<A: Access> View<A> {
         let is_head = |unit, id, slot| {
             self.replica.ledger.get_head(unit).is_some_and(|head| {
                 head.item.id == id
+                    || self.timing.is_sparse
                     || self.timing.is_global_slot(slot) && !self.timing.is_global_slot(head.slot)
             })
         };
@@ -604,7 +660,7 @@ impl<A: Access> View<A> {
     /// Call it on evidence that `unit` is live, before its head changes.
     pub fn observe_live_unit(&mut self, unit: UnitId)
     where
-        A: Reads<Replica> + Writes<Convergence> + Writes<Outbox>,
+        A: Reads<Load> + Reads<Selector> + Reads<Replica> + Writes<Convergence> + Writes<Outbox>,
     {
         let (cutoff, directory) = (
             self.timing.get_silence_cutoff(self.time.slot),
@@ -615,15 +671,30 @@ impl<A: Access> View<A> {
         {
             return;
         }
+        let is_newcomer = self.is_newcomer(unit);
         if directory.is_thinned(unit) {
             self.convergence.observe_import_return(self.time.now);
-        } else if self.convergence.observe_return(self.time.now, self.now_ms) {
+        } else if self
+            .convergence
+            .observe_return(self.time.now, self.now_ms, is_newcomer)
+        {
             let silent = self.replica.ledger.iter_heads().filter(|head| {
                 head.slot < self.replica.directory.to_unit_cutoff(head.key.unit, cutoff)
             });
             let ids = BTreeSet::from_iter(silent.map(|head| head.item.id));
             self.outbox.remove_items(self.now_ms, &Vec::from_iter(ids));
         }
+    }
+
+    /// Returns whether `unit` joins a large fleet's picture, which has most of the roster and no head of it.
+    /// A shift switches on over many seconds, in which its first nodes need the silent heads.
+    fn is_newcomer(&self, unit: UnitId) -> bool
+    where
+        A: Reads<Load> + Reads<Replica> + Reads<Selector>,
+    {
+        self.replica.ledger.get_head(unit).is_none()
+            && self.is_saturated()
+            && 4 * self.count_live_units() >= 3 * self.replica.directory.get_unit_count()
     }
 
     /// Returns when an idle processor finishes the job.

@@ -209,6 +209,29 @@ pub(crate) const THINNING_CONTENTION_FACTOR: f64 = 0.4;
 /// Units this near get every run: 1.5 km, and what two units move after the forwarder set's snapshot.
 pub const LOCAL_RANGE_M: f32 = 1650.0;
 
+// Sparse meshes.
+
+/// Long frames wait behind each burst of uplinks, so the first uplinks take this percentage of a slot, up to the limit.
+pub(crate) const SPARSE_WINDOW_PERCENT: Ms = 90;
+pub(crate) const MAX_SPARSE_WINDOW_MS: Ms = 450;
+/// An origin repeats its uplink this long and two delays after that window, or after its last copy.
+pub(crate) const SPARSE_UPLINK_TIMEOUT_MS: Ms = 110;
+/// Neighbours have each uplink, and every further global bundle costs dozens of copies. So a collector
+/// waits this long after the window, and twice as long between two bundles.
+pub(crate) const SPARSE_COLLECT_MS: Ms = 400;
+/// Collectors are many and have few origins, so their polls and digests are rare.
+pub(crate) const SPARSE_POLL_INTERVAL_MS: Ms = 57;
+pub(crate) const SPARSE_QUIET_POLL_COUNT: u8 = 2;
+pub(crate) const SPARSE_DIGEST_INTERVAL_MS: Ms = 900;
+/// The time between two acknowledgements of one frame, on an idle channel.
+pub(crate) const SPARSE_ACKNOWLEDGEMENT_MS: Ms = 14;
+/// A frame without an acknowledgement is repeated, so no parity is needed.
+pub(crate) const SPARSE_DELIVERY_RATIOS: [f64; 2] = [1.0, 0.05];
+/// Each percent of range saves a sender, and digests repair a link that does not work. So the range is this
+/// percentile of the reports, and at most this many steps above the usual one.
+pub(crate) const SPARSE_RANGE_PERCENTILE: usize = 90;
+pub(crate) const SPARSE_RANGE_STEP_COUNT: u8 = 2;
+
 // Congestion.
 
 /// The repair clock slows once frames wait for this many frame times, down to this rate.

@@ -71,6 +71,16 @@ impl<A: Access> View<A> {
         length
     }
 
+    /// As `queue_record_item`, for a caller with a budget of its own. The item waits only for urgent bundles.
+    pub fn queue_paced_record_item(&mut self, bytes: Arc<[u8]>, rank: u32) -> usize
+    where
+        A: Reads<Load> + Writes<Outbox>,
+    {
+        let length = self.queue_record_item(bytes, rank, false);
+        self.outbox.push_credit += PUSH_CREDIT_FACTOR * length as f64;
+        length
+    }
+
     /// Returns the bytes that are queued and not live, up to `max_rank`.
     pub fn count_queued_record_bytes(&self, max_rank: u32) -> usize
     where

@@ -9,11 +9,14 @@ use firemesh_dissemination::state::load::estimate_forwarder_set_size;
 use firemesh_dissemination::state::peers::Peer;
 use firemesh_dissemination::state::verifications::Verifier;
 use firemesh_dissemination::tasks::acknowledger::Acknowledger;
+use firemesh_dissemination::tasks::clusters::update_collectors;
 use firemesh_dissemination::tasks::collector::Collector;
+use firemesh_dissemination::tasks::contention::forward_items;
 use firemesh_dissemination::tasks::decoder::Decoder;
 use firemesh_dissemination::tasks::failover::Failover;
 use firemesh_dissemination::tasks::feedback::exchange_receipts;
 use firemesh_dissemination::tasks::link_reporter::{LinkReporter, build_link_model};
+use firemesh_dissemination::tasks::merger::count_merged_copy;
 use firemesh_dissemination::tasks::origin::Origin;
 use firemesh_dissemination::tasks::pruner::prune_item;
 use firemesh_dissemination::tasks::puller::Puller;
@@ -302,6 +305,12 @@ impl RotatingNode {
         if let Some(peer) = peers.get_mut(sender) {
             (peer.is_busy, peer.airtime_ms) =
                 (broadcast.is_busy, context.load.get_airtime_ms(length));
+            if broadcast.has_data() {
+                context
+                    .load
+                    .sparse
+                    .observe_data_frame(length, peer.delay_ms);
+            }
         }
         context.update_congestion();
         for poll in &broadcast.polls {
@@ -426,6 +435,11 @@ impl RotatingNode {
             sender: Some(sender),
             is_signed,
         };
+        if context.timing.is_sparse
+            && let Some(Item::Bundle(encoded)) = Item::decode(&bytes)
+        {
+            count_merged_copy(&mut context.narrow(), sender, encoded);
+        }
         match Item::decode(&bytes) {
             None => context.blame_sender(sender),
             Some(Item::Fragment(_)) => {
@@ -530,7 +544,8 @@ impl RotatingNode {
             range_codes,
             is_disturbed,
         ) {
-            let is_picture_complete = self.link_reporter.correct_own_role(&mut context.narrow());
+            let is_picture_complete = !context.timing.is_sparse
+                && self.link_reporter.correct_own_role(&mut context.narrow());
             self.set_agreement
                 .start_round(&mut context.narrow(), is_picture_complete);
             context.sectors.update(&context.selector.topology);
@@ -558,6 +573,9 @@ impl RotatingNode {
             if context.get_uptime_ms() < STARTUP_MS {
                 forwarder_set_size =
                     forwarder_set_size.min(estimate_forwarder_set_size(unit_count));
+            }
+            if context.timing.is_sparse {
+                forwarder_set_size = context.load.sparse.sender_count;
             }
             (context.load).update(
                 unit_count,
@@ -590,11 +608,13 @@ impl RotatingNode {
                 "round started"
             );
         }
-        self.link_reporter
-            .replace_absent_forwarders(&mut context.narrow());
-        self.link_reporter
-            .forward_on_omitted_link(&mut context.narrow());
-        LinkReporter::yield_to_drones(&mut context.narrow());
+        if !context.timing.is_sparse {
+            self.link_reporter
+                .replace_absent_forwarders(&mut context.narrow());
+            self.link_reporter
+                .forward_on_omitted_link(&mut context.narrow());
+            LinkReporter::yield_to_drones(&mut context.narrow());
+        }
         let is_joining = context.now_ms - context.joined_ms < 2 * ROUND_MS
             && context.peers.iter().next().is_some();
         // A fleet that starts together is silent until it may sign.
@@ -606,6 +626,7 @@ impl RotatingNode {
                 context.selector.neighbour_count,
             );
         }
+        context.load.is_enrolling = self.reconciler.is_enrolling(context.now_ms);
         context.load.latency_ms = context.peers.get_latency_ms();
         (context.load).update_signing_interval(
             self.slot,
@@ -618,6 +639,9 @@ impl RotatingNode {
         context.set_stride(
             (context.load).agree_on_stride(&context.peers.list_signing_intervals(context.now_ms)),
         );
+        if context.timing.is_sparse {
+            update_collectors(&mut context.narrow());
+        }
         let heads = (context.replica.take_stored_heads(context.time).into_iter()).map(to_own_item);
         for item in heads.chain(self.origin.take_silent_run(&context.narrow())) {
             self.intake.add_bundle(&mut context.narrow(), item, true);
@@ -682,6 +706,9 @@ impl RotatingNode {
         self.intake.poll(&mut context.narrow());
         (self.near_units).poll(&mut context.narrow(), &mut self.acceptance);
         self.fork_audit.poll(&mut context.narrow());
+        if context.timing.is_sparse {
+            forward_items(&mut context.narrow(), &self.link_reporter);
+        }
         self.puller.poll(&mut context.narrow(), &self.decoder);
         self.transmitter.poll(
             &mut context.narrow(),
@@ -882,6 +909,7 @@ impl Protocol for RotatingNode {
     fn get_receive_delay(&self) -> Duration {
         let context = &self.context;
         let is_prompt = context.is_advertising()
+            || context.timing.is_sparse
             || context.link.radio.has_pending_frames()
             || self.origin.is_awaiting_poll()
             || self.collector.is_collecting();
@@ -907,7 +935,11 @@ impl Protocol for RotatingNode {
                 far_interval_ms: (context.timing.stride * context.load.signing_interval) as u32
                     * context.timing.slot_ms as u32,
                 unit_count: context.count_live_units(),
-                forwarder_count: context.selector.get_mean_set_size().round() as usize,
+                forwarder_count: match context.timing.is_sparse {
+                    true => context.load.sparse.sender_count,
+                    false => context.selector.get_mean_set_size(),
+                }
+                .round() as usize,
             }),
             has_unreadable_traffic: (self.contact)
                 .has_only_unreadable_traffic((now.micros / 1000) as Ms),

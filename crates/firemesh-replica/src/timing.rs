@@ -5,6 +5,9 @@ use firemesh_types::{Ms, Slot};
 
 use crate::parameters::{MAX_SIGNATURE_INTERVAL_MS, SILENCE_MS};
 
+/// How long a bundle may take to cross a sparse mesh.
+const SPARSE_TRANSIT_MS: Ms = 14_000;
+
 #[derive(Clone, Copy)]
 pub struct Timing {
     pub slot_ms: Ms,
@@ -12,6 +15,8 @@ pub struct Timing {
     pub stride: u64,
     /// The highest stride of the last seconds, to which the ages of far units still correspond.
     pub recent_stride: u64,
+    /// True if the mesh is too long for a forwarder set. A run's position then decides whether it crosses the mesh.
+    pub is_sparse: bool,
 }
 
 impl Timing {
@@ -24,6 +29,7 @@ impl Timing {
             slot_ms,
             stride: 1,
             recent_stride: 1,
+            is_sparse: false,
         }
     }
 
@@ -34,7 +40,7 @@ impl Timing {
     /// Returns whether the runs of `slot` cross the whole mesh. Such slots are evenly spaced, and each
     /// sector has one in `stride` signing periods.
     pub fn is_global_slot(self, slot: Slot) -> bool {
-        if !self.is_thinning() {
+        if !self.is_thinning() || self.is_sparse {
             return true;
         }
         let signing_interval = self.get_max_signing_interval();
@@ -49,6 +55,7 @@ impl Timing {
     /// Returns what thinning adds to the interval between a far unit's runs.
     pub fn get_far_delay_ms(self) -> Ms {
         ((self.recent_stride - 1) * self.get_max_signing_interval()) as Ms * self.slot_ms
+            + Ms::from(self.is_sparse) * SPARSE_TRANSIT_MS
     }
 
     /// Rounds up.
@@ -85,6 +92,7 @@ mod tests {
                 slot_ms,
                 stride,
                 recent_stride: stride,
+                is_sparse: false,
             };
             let signing_interval = timing.get_max_signing_interval();
             for first_slot in 1000..1000 + signing_interval * stride {
@@ -105,6 +113,7 @@ mod tests {
                 slot_ms: 500,
                 stride,
                 recent_stride: stride,
+                is_sparse: false,
             }
             .get_silence_cutoff(100)
         });

@@ -211,6 +211,11 @@ impl Exchange {
         }
     }
 
+    /// Takes another node's request that says nothing of its holder, because each node lacks other records.
+    pub fn defer_request(&mut self, collection: Collection) {
+        self.differences[collection as usize].contention.reset();
+    }
+
     /// Call it before a summary, while data with a deadline waits for a record of `collection`. The node then knows
     /// that it lacks one, so neither other records that arrive nor other summaries delay its request.
     pub fn await_record(&mut self, now_ms: Ms, collection: Collection) {

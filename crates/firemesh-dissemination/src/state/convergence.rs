@@ -13,6 +13,9 @@ pub struct Convergence {
     /// When the last convergence began.
     pub start_ms: Ms,
     end_ms: Ms,
+    /// The same, without the units that have only joined a complete picture.
+    head_pause_end_ms: Ms,
+    newcomer_ms: Ms,
     /// The last two senders whose digests had a newer silent head, each with the time. The latest is first.
     senders_ahead: [(UnitId, Ms); 2],
     /// In milliseconds, so that units that keep returning cannot hide a silent one.
@@ -25,6 +28,8 @@ impl Default for Convergence {
     fn default() -> Self {
         Self {
             end_ms: NEVER,
+            head_pause_end_ms: NEVER,
+            newcomer_ms: NEVER,
             start_ms: NEVER,
             senders_ahead: [(UnitId(0), NEVER); 2],
             budget: Budget::new(1000.0 * CONVERGENCE_SHARE, MAX_CONVERGENCE_MS as f64),
@@ -38,6 +43,15 @@ impl Convergence {
         now_ms < self.end_ms
     }
 
+    pub fn are_heads_paused(&self, now_ms: Ms) -> bool {
+        now_ms < self.head_pause_end_ms
+    }
+
+    /// Returns whether a neighbour with more heads may only have heard a newcomer first.
+    pub fn are_units_joining(&self, now_ms: Ms) -> bool {
+        now_ms - self.newcomer_ms < MAX_CONVERGENCE_MS
+    }
+
     pub fn observe_sender_ahead(&mut self, now_ms: Ms, sender: UnitId) {
         if self.senders_ahead[0].0 != sender {
             self.senders_ahead.swap(0, 1);
@@ -49,7 +63,7 @@ impl Convergence {
     /// `requester` is left out, since two nodes that are each ahead in one unit would wait for each other.
     /// A liar is always ahead, so this ends `CONVERGENCE_MS` after the convergence.
     pub fn has_outdated_heads(&self, now_ms: Ms, requester: UnitId) -> bool {
-        now_ms < self.end_ms + CONVERGENCE_MS
+        now_ms < self.head_pause_end_ms + CONVERGENCE_MS
             && (self.senders_ahead.iter())
                 .any(|(sender, heard_ms)| *sender != requester && now_ms - heard_ms < ROUND_MS)
     }
@@ -64,16 +78,21 @@ impl Convergence {
         self.import_budget.get_fill_fraction() < 0.9
     }
 
-    /// Returns whether this starts a convergence.
-    pub fn observe_return(&mut self, now: Monotonic, now_ms: Ms) -> bool {
-        let was_active = self.is_active(now_ms);
-        if !was_active {
+    /// Returns whether this pauses the heads. `is_newcomer` is true for a unit that supersedes no silent
+    /// head, and is no sign of others that will.
+    pub fn observe_return(&mut self, now: Monotonic, now_ms: Ms, is_newcomer: bool) -> bool {
+        let was_paused = self.are_heads_paused(now_ms);
+        if !self.is_active(now_ms) {
             self.start_ms = now_ms;
         }
         let extension_ms = now_ms + CONVERGENCE_MS - self.end_ms.max(now_ms);
         if self.budget.try_spend(now, extension_ms as f64) {
             self.end_ms = now_ms + CONVERGENCE_MS;
         }
-        !was_active && self.is_active(now_ms)
+        match is_newcomer {
+            true => self.newcomer_ms = now_ms,
+            false => self.head_pause_end_ms = self.end_ms,
+        }
+        !was_paused && self.are_heads_paused(now_ms)
     }
 }

@@ -7,6 +7,7 @@ use firemesh_types::{RadioProfile, Slot, find_percentile};
 
 use crate::parameters::*;
 use crate::rounds::RoundTiming;
+use crate::state::sparse::{Census, Sparse};
 use crate::state::thinning::{Demand, Thinning};
 use crate::wire::broadcast::{LENGTH_BITS, OVERHEAD_BYTES};
 
@@ -34,6 +35,8 @@ const MIN_UNIT_FACTOR: f64 = 4.0;
 const UNIT_FACTOR_DECAY: f64 = 0.97;
 /// The signing interval does not fall while the live units exceed their running mean by this factor.
 const MAX_STEADY_GROWTH: f64 = 1.02;
+/// A mass enrolment raises the signing interval, unless the idle share is at least this.
+const MAX_ENROLMENT_IDLE_SHARE: f64 = 0.15;
 /// A larger roster can fill the channel so that a node hears only few of its units.
 const MAX_SMALL_ROSTER_COUNT: usize = 200;
 const MIN_LARGE_UNIT_COUNT: f64 = 200.0;
@@ -90,7 +93,10 @@ pub struct Load {
     pub disturbed_ms: Ms,
     /// True if even the highest signing interval does not fit, so that far units age.
     pub is_past_capacity: bool,
+    /// True during a mass enrolment.
+    pub is_enrolling: bool,
     pub thinning: Thinning,
+    pub sparse: Sparse,
 }
 
 /// Returns the usual size of a fleet's forwarder sets.
@@ -149,7 +155,9 @@ impl Load {
             forwarder_set_size: INITIAL_FORWARDER_SET_SIZE,
             signing_interval: timing.get_max_signing_interval(),
             is_past_capacity: false,
+            is_enrolling: false,
             thinning: Thinning::default(),
+            sparse: Sparse::default(),
             proposed_signing_interval: timing.get_max_signing_interval(),
             predicted_signing_interval: timing.get_max_signing_interval(),
             has_prediction: false,
@@ -299,24 +307,68 @@ impl Load {
             (self.timing.get_max_signing_interval(), live_count as f64);
         let stream_bytes =
             predict_stream_bytes(unit_count, forwarder_count as f64, signing_interval);
-        let factor = if self.radio.has_send_reports {
-            1.0
-        } else {
-            IP_DEMAND_FACTOR
-        };
+        let factor = self.get_demand_factor();
         let demand = Demand {
             uplink_share: factor * self.predict_uplink_share(unit_count, signing_interval),
             forwarder_share: factor
                 * self.predict_copy_share(stream_bytes, signing_interval, REPEAT_FACTOR),
             forwarder_count,
         };
-        let was_disturbed = now_ms - self.disturbed_ms < THINNING_ROUND_COUNT as Ms * ROUND_MS;
+        let was_disturbed = self.was_disturbed(now_ms);
         self.thinning.update(demand, frame_loss, was_disturbed);
+    }
+
+    /// Call it once in each round, with the neighbours' results of `encode_proposal`.
+    pub fn update_sparse(&mut self, now_ms: Ms, census: &Census, proposals: &[u64]) {
+        let interval = self.timing.get_max_signing_interval();
+        let mut sparse = std::mem::take(&mut self.sparse);
+        let predict_shares = |unit_count: usize, sender_count: f64| {
+            // A sender is heard by about three others, of which one collects.
+            let stream_bytes =
+                predict_stream_bytes(unit_count as f64, sender_count / 3.0, interval);
+            [
+                self.predict_uplink_share(unit_count as f64, interval),
+                self.predict_copy_share(stream_bytes, interval, REPEAT_FACTOR),
+            ]
+            .map(|share| self.get_demand_factor() * share)
+        };
+        // One long frame blocks a slow channel for longer than the turns of contention last.
+        let was_disturbed = !self.is_slow() && self.was_disturbed(now_ms);
+        let is_proposed = 2 * self.iter_sparse_strides(proposals).count() > proposals.len();
+        sparse.update(census, predict_shares, was_disturbed, is_proposed);
+        self.sparse = sparse;
+    }
+
+    fn get_demand_factor(&self) -> f64 {
+        if self.radio.has_send_reports {
+            1.0
+        } else {
+            IP_DEMAND_FACTOR
+        }
+    }
+
+    fn was_disturbed(&self, now_ms: Ms) -> bool {
+        now_ms - self.disturbed_ms < THINNING_ROUND_COUNT as Ms * ROUND_MS
+    }
+
+    /// A sparse mesh's proposals, from a stride of 2 on, follow those of the strides up to `MAX_STRIDE`.
+    fn get_sparse_base(&self) -> u64 {
+        self.timing.get_max_signing_interval() + MAX_STRIDE - 2
+    }
+
+    fn iter_sparse_strides(&self, proposals: &[u64]) -> impl Iterator<Item = u64> {
+        let base = self.get_sparse_base();
+        (proposals.iter())
+            .map(move |proposal| proposal.saturating_sub(base))
+            .filter(|stride| *stride >= 2)
     }
 
     /// Returns the signing interval for the node's broadcasts. Each step above the highest signing
     /// interval is one of the stride.
     pub fn encode_proposal(&self) -> u8 {
+        if let Some(stride) = self.sparse.proposed_stride {
+            return (self.get_sparse_base() + stride).min(MAX_PROPOSAL) as u8;
+        }
         let is_max = self.proposed_signing_interval == self.timing.get_max_signing_interval();
         let step_count = if is_max {
             self.thinning.proposed_stride - 1
@@ -328,9 +380,14 @@ impl Load {
 
     /// Returns the stride, given the neighbours' results of `encode_proposal`.
     pub fn agree_on_stride(&self, proposals: &[u64]) -> u64 {
+        if let Some(stride) = self.sparse.proposed_stride {
+            let strides = self.iter_sparse_strides(proposals).chain([stride]);
+            return find_percentile(strides.collect(), 49).unwrap_or(stride);
+        }
         let max_signing_interval = self.timing.get_max_signing_interval();
-        let strides =
-            (proposals.iter()).map(|proposal| 1 + proposal.saturating_sub(max_signing_interval));
+        let strides = (proposals.iter())
+            .map(|proposal| 1 + proposal.saturating_sub(max_signing_interval))
+            .filter(|stride| *stride <= MAX_STRIDE);
         match self.signing_interval == max_signing_interval {
             true => self.thinning.agree_on_stride(strides),
             false => 1,
@@ -382,8 +439,13 @@ impl Load {
         if is_congested {
             self.congested_ms = now_ms;
         }
+        // The longest interval would leave the bundles no time to wait behind the certificates.
+        let min_interval =
+            u64::from(self.is_enrolling && self.idle_share < MAX_ENROLMENT_IDLE_SHARE)
+                * (self.timing.get_max_signing_interval() - 1);
         let increase = u64::from(may_increase && now_ms - self.congested_ms < self.hold_ms);
         self.proposed_signing_interval = (self.predicted_signing_interval + increase)
+            .max(min_interval)
             .min(self.timing.get_max_signing_interval());
         proposals.push(self.proposed_signing_interval);
         let median = find_percentile(proposals, 49).unwrap_or(self.proposed_signing_interval);
@@ -396,13 +458,14 @@ impl Load {
         let aligned = between
             .filter(is_aligned)
             .min_by_key(|signing_interval| signing_interval.abs_diff(target));
-        // A flood fills the channel sooner than the schedules align.
-        self.signing_interval =
-            if is_joining || self.is_near_flood && target > self.signing_interval {
-                target
-            } else {
-                aligned.unwrap_or(self.signing_interval)
-            };
+        // A flood or an enrolment fills the channel sooner than the schedules align.
+        self.signing_interval = if is_joining
+            || (self.is_near_flood || self.is_enrolling) && target > self.signing_interval
+        {
+            target
+        } else {
+            aligned.unwrap_or(self.signing_interval)
+        };
     }
 
     /// Call it in each slot, before `update_signing_interval`, with the time since any frame arrived.
@@ -431,6 +494,10 @@ impl Load {
 
     /// Takes the age at which `run_count` new runs have arrived.
     pub fn count_arrivals(&mut self, age_ms: Ms, run_count: usize) {
+        // The hops make most of that age.
+        if self.sparse.is_active() {
+            return;
+        }
         self.arrival_ages_ms
             .extend(std::iter::repeat_n(age_ms, run_count));
     }
@@ -442,6 +509,9 @@ impl Load {
 
     /// Returns how long after the first uplinks a collector makes its first bundle.
     pub fn get_collect_ms(&self) -> Ms {
+        if self.sparse.is_active() {
+            return SPARSE_COLLECT_MS;
+        }
         COLLECT_MS
             + self.get_fading_margin_ms()
             + (self.scarcity
@@ -509,6 +579,11 @@ impl Load {
 
     /// Returns the time between two acknowledgements of one frame, or `None` if the channel needs none.
     pub fn get_acknowledgement_interval_ms(&self) -> Option<Ms> {
+        if self.sparse.is_active() {
+            return Some(
+                SPARSE_ACKNOWLEDGEMENT_MS + self.latency_ms + self.sparse.data_delay_ms / 5,
+            );
+        }
         (self.radio.has_send_reports && self.is_slow())
             .then(|| Ms::from(self.radio.dwell_ms) + self.get_frame_ms() / 2)
     }
@@ -598,6 +673,9 @@ impl Load {
 
     /// How long the first uplinks of one slot take on air, over which they are spread.
     pub fn get_uplink_window_ms(&self) -> Ms {
+        if self.sparse.is_active() {
+            return MAX_SPARSE_WINDOW_MS.min(self.timing.slot_ms * SPARSE_WINDOW_PERCENT / 100);
+        }
         let bytes =
             self.unit_count / self.get_sector_count() as f64 * self.get_cost(UPLINK_BYTES as usize);
         (((WINDOW_FACTOR + SCARCE_WINDOW_FACTOR * self.scarcity) * bytes / self.get_bytes_per_s())
@@ -607,6 +685,9 @@ impl Load {
 
     /// The forwarders of three rounds share the digests' airtime, or all senders heard if those are more.
     pub fn get_digest_interval_ms(&self, heard_count: usize) -> Ms {
+        if self.sparse.is_active() {
+            return SPARSE_DIGEST_INTERVAL_MS;
+        }
         let cost = self.get_cost(OVERHEAD_BYTES) + DIGEST_BYTES;
         let sender_count = CLASS_COUNT as f64 * self.forwarder_set_size;
         let interval_ms = (1000.0 * cost * sender_count / (DIGEST_SHARE * self.get_bytes_per_s()))

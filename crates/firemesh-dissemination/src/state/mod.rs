@@ -9,6 +9,7 @@ pub mod push_audit;
 pub mod repair_clock;
 pub mod sectors;
 pub mod selector;
+pub mod sparse;
 pub mod store;
 pub mod thinning;
 pub mod verification_pacer;

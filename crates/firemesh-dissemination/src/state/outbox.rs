@@ -97,6 +97,8 @@ pub struct Outbox {
     pub credit_budget: Budget,
     /// Set from when a preemptive item is queued until it is no longer pending. Such an item does not yield.
     pub has_preemptive_item: bool,
+    /// The last data frames in a row that seemed lost.
+    pub loss_count: u32,
 }
 
 impl Outgoing {
@@ -440,6 +442,7 @@ impl Outbox {
         ratios: [f64; 2],
         residual_loss: f64,
     ) {
+        self.loss_count = if is_clear { 0 } else { self.loss_count + 1 };
         if is_clear {
             self.confirm_frame(sequence);
         }

@@ -87,6 +87,8 @@ pub struct ForwarderSelector {
     pub spare_round: u64,
     /// True while the node is new, in a mesh that had no drones with reported ranges when it joined.
     pub is_measuring: bool,
+    /// True while the node collects for its neighbours in a sparse mesh.
+    pub is_collector: bool,
 }
 
 #[derive(Clone, Default)]
@@ -122,6 +124,7 @@ impl ForwarderSelector {
             is_measuring: true,
             adopted_round: 0,
             proposal: None,
+            is_collector: false,
         }
     }
 
@@ -379,7 +382,7 @@ impl ForwarderSelector {
         });
         // After a start or a pause, there is no forwarder set for this round yet.
         if self.sets.back().is_none_or(|(last, forwarder_set)| {
-            *last != round || forwarder_set.forwarders.is_clear()
+            *last != round || forwarder_set.forwarders.is_clear() && !self.timing.is_sparse
         }) {
             self.sets.retain(|(other, _)| *other != round);
             self.computed_forwarders = self.topology.compute_forwarders(round.saturating_sub(1));
@@ -391,7 +394,21 @@ impl ForwarderSelector {
         true
     }
 
+    /// Replaces the sets of this round and the next.
+    pub fn set_forwarders(&mut self, units: &[UnitId]) {
+        for (_, set) in self.sets.iter_mut().rev().take(2) {
+            set.forwarders.clear();
+            set.forwarders
+                .extend(units.iter().map(|unit| unit.to_index()));
+            set.standbys.clear();
+        }
+    }
+
     fn add_set(&mut self, round: u64) {
+        // `set_forwarders` fills it.
+        if self.timing.is_sparse {
+            return self.sets.push_back((round, ForwarderSet::default()));
+        }
         let forwarder_set = (self.topology).compute_next_set(round, &self.computed_forwarders);
         self.computed_forwarders
             .clone_from(&forwarder_set.forwarders);
@@ -465,7 +482,15 @@ impl ForwarderSelector {
             .filter(|unit| self.sites[*unit].link_report.is_some())
             .count();
         let has_link_reports = 4 * reported_count >= 3 * known.count_ones(..);
-        let own_codes = range_codes.map(|codes| find_percentile(codes, RANGE_PERCENTILE));
+        let own_codes = range_codes.map(|codes| {
+            let long_code = (self.timing.is_sparse)
+                .then(|| find_percentile(codes.clone(), SPARSE_RANGE_PERCENTILE));
+            let code = find_percentile(codes, RANGE_PERCENTILE)?;
+            Some(
+                (long_code.flatten().unwrap_or(code))
+                    .min(code.saturating_add(SPARSE_RANGE_STEP_COUNT)),
+            )
+        });
         self.reported_codes = own_codes.map(|code| code.filter(|_| has_link_reports).unwrap_or(0));
         // The crews' reports of new drones take seconds, and a forwarder set with too short a range has
         // too many forwarders.

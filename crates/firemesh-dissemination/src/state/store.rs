@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use firemesh_log::{Bundle, VerifiedBundle};
 use firemesh_replica::item::ItemId;
 use firemesh_types::{Ms, Slot, UnitId};
 
@@ -19,6 +20,25 @@ pub struct StoredItem {
     pub copies: Vec<(UnitId, Ms)>,
     /// `Some` while the item is verified and worth sending.
     pub live: Option<LiveItem>,
+    /// `Some` while a neighbour in a sparse mesh may need it from this node.
+    pub relay: Option<Relay>,
+    /// `Some` for a global bundle of a sparse mesh.
+    pub bundle: Option<VerifiedBundle>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Relay {
+    /// `Some` for a fragment of a record.
+    pub record_rank: Option<u32>,
+    /// True if the node is in the region of the bundle's origins.
+    pub is_in_region: bool,
+    /// No turn begins before this.
+    pub hold_ms: Ms,
+    /// The copies that the node's turn takes into account, when the last arrived, and when the turn begins.
+    pub copy_count: Option<usize>,
+    pub copied_ms: Ms,
+    pub due_ms: Ms,
+    pub is_queued: bool,
 }
 
 #[derive(Default)]
@@ -38,6 +58,11 @@ pub struct Store {
     ids: Vec<ItemId>,
     /// Oldest first.
     items: Vec<StoredItem>,
+}
+
+/// Returns the bundle's units, in increasing order.
+pub fn list_units(bundle: &Bundle) -> Vec<UnitId> {
+    Vec::from_iter(bundle.runs().iter().map(|run| run.certificate.key.unit))
 }
 
 impl Store {
@@ -79,6 +104,8 @@ impl Store {
             received_ms: now_ms,
             copies: Vec::new(),
             live: None,
+            relay: None,
+            bundle: None,
         });
     }
 
@@ -86,6 +113,33 @@ impl Store {
         if let Some(item) = self.get_mut(id) {
             item.copies.retain(|(other, _)| *other != sender);
             item.copies.push((sender, now_ms));
+        }
+    }
+
+    pub fn list_relays(&self) -> Vec<(ItemId, Relay)> {
+        let relays = self.items.iter().filter_map(|item| {
+            let relay =
+                (item.relay).filter(|relay| item.live.is_some() || relay.record_rank.is_some());
+            Some((item.id, relay?))
+        });
+        relays.collect()
+    }
+
+    /// Returns the bundles of `slot` that wait to be relayed, and have only units of the sorted `units`.
+    pub fn list_parts(&self, slot: Slot, units: &[UnitId]) -> Vec<ItemId> {
+        let is_part = |bundle: &VerifiedBundle| {
+            bundle.slot() == slot
+                && (bundle.runs().iter())
+                    .all(|run| units.binary_search(&run.certificate.key.unit).is_ok())
+        };
+        let parts = (self.iter_live())
+            .filter(|(item, _)| item.relay.is_some() && item.bundle.as_ref().is_some_and(is_part));
+        parts.map(|(item, _)| item.id).collect()
+    }
+
+    pub fn set_relay(&mut self, id: ItemId, relay: Option<Relay>) {
+        if let Some(item) = self.get_mut(id) {
+            item.relay = relay;
         }
     }
 

@@ -54,7 +54,8 @@ impl Adopter {
         uplink: &Uplink,
         backup_ms: Ms,
     ) -> Option<()> {
-        let is_forwarder = context.selector.is_on_duty(uplink.slot);
+        let is_forwarder = context.selector.is_on_duty(uplink.slot)
+            && (!context.timing.is_sparse || !uplink.has_tags());
         if !is_forwarder && uplink.has_tags() || context.link.radio.is_overrun(context.now_ms) {
             return None;
         }

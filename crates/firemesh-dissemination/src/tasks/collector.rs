@@ -202,8 +202,12 @@ impl Collector {
         if std::mem::replace(&mut self.slot, context.time.slot) != self.slot
             && context.selector.is_on_duty(self.slot)
         {
-            let state = self.slots.entry(self.slot).or_default();
-            state.expect_origins(context);
+            if context.timing.is_sparse {
+                self.expect_last_origins(context);
+            } else {
+                let state = self.slots.entry(self.slot).or_default();
+                state.expect_origins(context);
+            }
         }
         let mut due_bundles = Vec::new();
         for state in self.slots.values_mut() {
@@ -233,6 +237,22 @@ impl Collector {
             self.is_verifying = true;
             context.start_verification(Verifier::Collector, due_bundles);
         }
+    }
+
+    /// In a sparse mesh, an origin keeps its collector.
+    fn expect_last_origins(&mut self, context: &Context) {
+        let last = (self.slots).get(&self.slot.saturating_sub(context.load.signing_interval));
+        let origins = last
+            .iter()
+            .flat_map(|state| &state.seen)
+            .map(|(unit, _)| *unit);
+        let expected = origins
+            .filter(|unit| *unit != context.get_own_unit())
+            .collect();
+        let state = self.slots.entry(self.slot).or_default();
+        state.expected = expected;
+        state.poll_ms =
+            context.now_ms + context.load.get_uplink_window_ms() + INDEPENDENT_INTERVAL_MS;
     }
 
     pub fn is_poll_due(&mut self, context: &mut View<impl Reads<Replica> + Writes<Timer>>) -> bool {
@@ -272,7 +292,11 @@ impl Collector {
         for (&slot, state) in self.slots.iter_mut().rev() {
             // Among few origins, a poll saves less than it costs.
             let is_small = state.seen.len() + state.expected.len() < POPULAR_RECRUIT_COUNT;
-            let interval_ms = (POLL_INTERVAL_MS << u8::from(is_small && context.load.is_scarce()))
+            let base_ms = match context.timing.is_sparse {
+                true => SPARSE_POLL_INTERVAL_MS,
+                false => POLL_INTERVAL_MS << u8::from(is_small && context.load.is_scarce()),
+            };
+            let interval_ms = base_ms
                 + (POLL_FRAME_COUNT * context.load.get_frame_ms() as f64) as Ms
                 + context.get_scarce_latency_ms() / 3
                 + (POLL_DELAY_FACTOR * context.get_queue_delay_ms() as f64) as Ms;
@@ -449,7 +473,7 @@ impl SlotState {
     ) {
         let (now_ms, window_ms) = (context.now_ms, context.load.get_uplink_window_ms());
         let age_ms = context.get_slot_age_ms(bundle.slot());
-        if self.seen.is_empty() && self.expected.is_empty() {
+        if self.seen.is_empty() && self.expected.is_empty() && !context.timing.is_sparse {
             self.poll_ms = now_ms + (window_ms - age_ms).clamp(0, window_ms) / 2;
         }
         let first_ms = now_ms + (get_first_bundle_age_ms(context) - age_ms);
@@ -463,7 +487,11 @@ impl SlotState {
         self.due_ms
             .get_or_insert_with(|| due_ms + context.draw_backoff_ms(max_backoff_ms));
         if max_backoff_ms < IMPLAUSIBLE_BACKOFF_MS {
-            (self.remaining_poll_count, self.quiet_poll_count) = (QUIET_POLL_COUNT, 0);
+            let poll_count = match context.timing.is_sparse {
+                true => SPARSE_QUIET_POLL_COUNT,
+                false => QUIET_POLL_COUNT,
+            };
+            (self.remaining_poll_count, self.quiet_poll_count) = (poll_count, 0);
         }
         self.seen
             .push((bundle.runs()[0].certificate.key.unit, bundle.id()));
@@ -476,6 +504,9 @@ fn get_collect_margin_ms(context: &View<impl Reads<Load> + Reads<Peers>>) -> Ms 
 }
 
 fn get_bundle_interval_ms(context: &View<impl Reads<Load> + Reads<Peers>>) -> Ms {
+    if context.timing.is_sparse {
+        return 2 * SPARSE_COLLECT_MS;
+    }
     let interval_ms =
         BUNDLE_INTERVAL_MS + get_collect_margin_ms(context) + context.load.get_fading_margin_ms();
     (context.load.scale_wait_ms(interval_ms)).min(MAX_BUNDLE_INTERVAL_MS)

@@ -42,7 +42,7 @@ impl EarlyCopies {
     pub fn queue_copies(&mut self, context: &mut Context) {
         // Beyond the promised loss, copies would only lengthen the queues.
         let is_hopeless = context.peers.frame_loss > Some(DISTURBED_LOSS) && context.is_congested();
-        if context.link.radio.has_sensor() || is_hopeless {
+        if context.link.radio.has_sensor() || is_hopeless || context.timing.is_sparse {
             return;
         }
         let rate = SHARE * context.load.get_bytes_per_s() / context.load.forwarder_set_size;

@@ -36,6 +36,7 @@ impl Feedback {
     pub fn is_due(&self, context: &mut Context) -> bool {
         // Past capacity, the frames that are sent anyway must suffice.
         if context.link.radio.has_sensor()
+            || context.timing.is_sparse
             || !context.is_advertising()
             || context.load.is_past_capacity
                 && context.load.forwarder_set_size > MAX_BUDGET_FORWARDER_COUNT

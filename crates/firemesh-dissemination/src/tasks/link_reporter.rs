@@ -353,8 +353,8 @@ impl LinkReporter {
             (self.reported, self.reported_ms) = (link_report.clone(), context.now_ms);
         }
         // Only a global run brings the link report to the forwarder sets.
-        let is_pending =
-            context.now_ms - self.reported_ms < context.timing.get_far_delay_ms() * 3 / 2;
+        let is_pending = !context.timing.is_sparse
+            && context.now_ms - self.reported_ms < context.timing.get_far_delay_ms() * 3 / 2;
         context
             .replica
             .own_log
@@ -425,8 +425,9 @@ impl LinkReporter {
                     encode_range(range_m).min(self.joined_codes[kind].unwrap_or(u8::MAX));
             }
             if needs_signed_range
-                || self.first_signed_ms[kind]
-                    .is_some_and(|signed_ms| context.now_ms - signed_ms >= OVERHEARD_RANGE_MS)
+                || !context.timing.is_sparse
+                    && self.first_signed_ms[kind]
+                        .is_some_and(|signed_ms| context.now_ms - signed_ms >= OVERHEARD_RANGE_MS)
             {
                 return signed_code;
             }
@@ -477,6 +478,10 @@ impl LinkReporter {
 
     /// Returns the units to which a forwarder set may rely on a link from this node, and that it does not hear.
     fn list_unheard(&self, context: &Context) -> Vec<UnitId> {
+        // Units at the edge of the range would change it all the time, and each change crosses dozens of hops.
+        if context.timing.is_sparse {
+            return Vec::new();
+        }
         let (topology, own_index) = (
             &context.selector.topology,
             context.get_own_unit().to_index(),

@@ -17,6 +17,8 @@ use crate::parameters::*;
 use crate::rounds::RoundTiming;
 use crate::state::peers::Peer;
 use crate::state::sectors::is_safely_linked;
+use crate::state::sparse::find_signing_phase;
+use crate::tasks::clusters::choose_cluster_collector;
 use crate::tasks::collector::Collector;
 use crate::tasks::failover::has_forwarder_failed;
 use crate::tasks::link_reporter::LinkReporter;
@@ -32,6 +34,7 @@ define_context! {
 pub struct Origin {
     run: Option<OwnRun>,
     was_last_bundled: bool,
+    last_collector: Option<UnitId>,
     /// The slot in which the node last decided whether to sign.
     decided_slot: Slot,
     /// The earlier runs that were in no bundle when the next was signed, with their collectors.
@@ -175,6 +178,13 @@ impl Origin {
                     && !context.is_congested()
                     && context.now_ms - link_reporter.get_current_frame_ms(unit) > timeout_ms
             };
+            if context.timing.is_sparse
+                && let Some(unit) = choose_cluster_collector(context, self.last_collector, |unit| {
+                    run.failed_collector == Some(unit) || count_failures(unit) >= MAX_FAILURE_COUNT
+                })
+            {
+                return Some(unit);
+            }
             choose_collector(context, link_reporter, slot, |unit| {
                 run.failed_collector == Some(unit)
                     || is_stale(unit)
@@ -307,8 +317,18 @@ impl Origin {
         }
         // A change of sector may lengthen a run only while that leaves time for repeats.
         let max_length = signing_interval.max(context.timing.get_max_signing_interval() - 1);
+        let phase = match head
+            .update()
+            .report
+            .fix
+            .filter(|_| context.timing.is_sparse)
+        {
+            Some(fix) => find_signing_phase(context.timing, &fix),
+            None => (context.sectors)
+                .find_sector(context.get_own_unit(), context.load.get_sector_count()),
+        };
         let is_due = segment.len() as u64 >= max_length
-            || slot % signing_interval == context.sectors.find_sector(context.get_own_unit(), context.load.get_sector_count())
+            || slot % signing_interval == phase
             // The first run of a segment does not wait, because the unit has been silent.
             || head.starts_segment() && context.peers.iter().next().is_some();
         if !is_due {
@@ -323,6 +343,7 @@ impl Origin {
         (context.replica.history).append_to_segment(slot, &encode_bundle(&bundle), context.outputs);
         report_health(&bundle.runs()[0], context.outputs);
         let last = self.run.take();
+        self.last_collector = last.as_ref().and_then(|run| run.collector);
         self.was_last_bundled = last
             .as_ref()
             .is_none_or(|run| is_bundled(context, &run.bundle));
@@ -334,11 +355,15 @@ impl Origin {
         self.count_failures(context);
         // A forwarder collects its own run, unless nobody has taken its last bundle. Under overload
         // the bundles of a crew yield, so its neighbours need its uplink.
-        let is_own_collector = context.selector.is_on_duty(slot)
-            && (context.is_drone()
-                || context.load.get_peak_congestion() <= 1.0 && context.is_picture_fresh())
-            && context.now_ms - context.peers.heard_ms < COLLECTOR_TIMEOUT_MS
-            && is_first_collector(context, slot);
+        let is_own_collector = if context.timing.is_sparse {
+            context.selector.is_collector
+        } else {
+            context.selector.is_on_duty(slot)
+                && (context.is_drone()
+                    || context.load.get_peak_congestion() <= 1.0 && context.is_picture_fresh())
+                && context.now_ms - context.peers.heard_ms < COLLECTOR_TIMEOUT_MS
+                && is_first_collector(context, slot)
+        };
         if is_own_collector {
             collector.add_own_run(context, &bundle);
         }
@@ -390,7 +415,9 @@ impl OwnRun {
     fn send_uplink(&mut self, context: &mut Context) {
         let slot = self.bundle.slot();
         let key = self.collector.and_then(|unit| context.get_send_key(unit));
-        let backup = (self.collector).and_then(|unit| choose_backup(context, slot, unit));
+        let backup = (self.collector)
+            .filter(|_| !context.timing.is_sparse)
+            .and_then(|unit| choose_backup(context, slot, unit));
         let backup_key = key.and(backup).and_then(|unit| context.get_send_key(unit));
         let radio = &context.link.radio;
         // Without a collector, the frame is for any forwarder that overhears it.
@@ -444,7 +471,9 @@ impl OwnRun {
                 self.sent_ms + context.load.get_blind_interval_ms() * factor
             }
             // While most runs are late, this one is more likely queued than lost.
-            Step::AwaitBundle if context.is_loss_likely() => return None,
+            Step::AwaitBundle if context.is_loss_likely() && !context.timing.is_sparse => {
+                return None;
+            }
             Step::AwaitBundle => Ms::MAX,
         };
         (context.now_ms < due_ms).then(|| due_ms.min(context.now_ms + UPLINK_TIMEOUT_MS))
@@ -470,8 +499,10 @@ impl OwnRun {
     /// A crew collects for few origins, so it polls only once this uplink has arrived, and near units
     /// need the uplink itself. Repeats build no queue in a radio that reports departures.
     fn is_sparse(&self, context: &Context) -> bool {
-        context.link.radio.profile.has_send_reports
-            && (self.collector).is_some_and(|unit| !context.replica.directory.is_long_range(unit))
+        context.timing.is_sparse
+            || context.link.radio.profile.has_send_reports
+                && (self.collector)
+                    .is_some_and(|unit| !context.replica.directory.is_long_range(unit))
     }
 
     /// Old runs get airtime only while they are few. A late source and a slow radio take no attempts from a run.
@@ -491,6 +522,16 @@ impl OwnRun {
 
     /// Returns when it ends, at the earliest.
     fn start_timeout(&mut self, context: &mut Context) -> Ms {
+        if context.timing.is_sparse {
+            self.repair_due_ms = NEVER;
+            let poll_ms = (context.load.get_uplink_window_ms()
+                - context.get_slot_age_ms(self.bundle.slot()))
+            .max(0);
+            let timeout_ms = SPARSE_UPLINK_TIMEOUT_MS + 2 * context.peers.delay_ms;
+            return context.now_ms
+                + poll_ms
+                + context.rng.random_range(timeout_ms..timeout_ms * 5 / 4);
+        }
         if self.is_sparse(context) {
             self.repair_due_ms = NEVER;
             return context.now_ms

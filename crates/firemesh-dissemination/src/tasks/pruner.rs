@@ -16,7 +16,10 @@ define_context! {
 /// Call it when a copy of the item has arrived.
 pub fn prune_item(context: &mut Context, id: ItemId) {
     limit_scope(&mut context.narrow(), id);
-    if context.repair_clock.get_rate() >= 1.0 || !context.outbox.is_queued(id) {
+    if context.timing.is_sparse
+        || context.repair_clock.get_rate() >= 1.0
+        || !context.outbox.is_queued(id)
+    {
         return;
     }
     let (topology, round) = (&context.selector.topology, context.get_round());

@@ -19,6 +19,7 @@ use crate::state::outbox::Outgoing;
 use crate::tasks::acknowledger::choose_acknowledgers;
 use crate::tasks::announcer::Announcer;
 use crate::tasks::collector::Collector;
+use crate::tasks::contention::is_repairable;
 use crate::tasks::early_copies::EarlyCopies;
 use crate::tasks::feedback::{Feedback, needs_probes, take_receipts};
 use crate::tasks::link_reporter::LinkReporter;
@@ -151,7 +152,7 @@ impl Transmitter {
         if context.link.radio.get_queue_length() == 0 {
             self.precedence.observe_departure(
                 context.link.radio.departed_ms,
-                !context.is_drone() && context.has_drones,
+                !context.is_drone() && context.has_drones && !context.timing.is_sparse,
                 context.load.get_peak_congestion() > 1.0,
             );
         }
@@ -190,10 +191,12 @@ impl Transmitter {
         } else {
             self.precedence.frame_ms
         };
+        // A sparse mesh has so many senders that each may have only one frame on its way.
         let awaits_outcome = self.precedence.is_contended
             && context.link.radio.has_sensor()
             && context.get_receipt_wait_ms() == 0
-            && context.link.radio.has_pending_frames();
+            && context.link.radio.has_pending_frames()
+            || context.timing.is_sparse && context.link.radio.is_awaiting_receipt();
         let may_send_data =
             is_radio_free && !awaits_outcome && context.is_due(self.next_frame_ms.max(yield_ms));
         self.set_rates(context);
@@ -683,7 +686,10 @@ fn make_digest(context: &Context, room: usize) -> Digest {
         .store
         .iter_live()
         .rev()
-        .filter(|(_, live)| context.may_relay || live.is_pushed);
+        .filter(|(_, live)| context.may_relay || live.is_pushed)
+        .filter(|(item, live)| {
+            !context.timing.is_sparse || is_repairable(context, item.received_ms, live)
+        });
     let max_count = MAX_DIGEST_ITEM_COUNT.min(room.max(context.load.get_max_payload()) / 8);
     let listed = live
         .map(|(item, live)| (item.id, live.is_pushed))

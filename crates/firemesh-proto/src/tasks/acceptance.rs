@@ -6,6 +6,7 @@ use std::sync::Arc;
 use firemesh_dissemination::context::Received;
 use firemesh_dissemination::define_context;
 use firemesh_dissemination::state::store::LiveItem;
+use firemesh_dissemination::tasks::contention::set_bundle_scope;
 use firemesh_dissemination::tasks::local_scope::limit_scope;
 use firemesh_dissemination::tasks::pruner::prune_item;
 use firemesh_dissemination::view::parts::Replica;
@@ -159,6 +160,9 @@ impl Acceptance {
             }
             if !is_outdated {
                 publish_bundle(context, item, slot, head_units, source == Source::Collector);
+                if context.timing.is_sparse {
+                    set_bundle_scope(context, item.id, bundle);
+                }
             }
         }
     }
@@ -255,7 +259,9 @@ pub fn publish_bundle(
         context.time.slot
     };
     if is_own
-        || limit_scope(&mut context.narrow(), item.id) && context.selector.is_on_duty(duty_slot)
+        || !context.timing.is_sparse
+            && limit_scope(&mut context.narrow(), item.id)
+            && context.selector.is_on_duty(duty_slot)
     {
         context.push_item(item.id, is_own);
         prune_item(&mut context.narrow(), item.id);

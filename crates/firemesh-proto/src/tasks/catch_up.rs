@@ -114,7 +114,10 @@ impl CatchUp {
     pub fn poll(&mut self, context: &mut Context, link_reporter: &LinkReporter) {
         let (now_ms, uptime_ms) = (context.now_ms, context.get_uptime_ms());
         (self.comparisons).retain(|_, (_, heard_ms)| now_ms - *heard_ms < MAX_HEAD_CLAIM_MS);
-        if context.load.is_past_capacity && self.has_contact(now_ms) {
+        // A large fleet with repeaters is always predicted to be past capacity, and delivers all the same.
+        let is_delivering =
+            context.is_saturated() && !context.timing.is_sparse && context.is_picture_fresh();
+        if context.load.is_past_capacity && !is_delivering && self.has_contact(now_ms) {
             self.past_capacity_ms = now_ms;
         }
         if context.replica.picture.is_holding_back() || !self.held_back.is_empty() {

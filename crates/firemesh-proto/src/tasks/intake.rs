@@ -225,7 +225,7 @@ impl Intake {
         let Some((_, first)) = self.pending.first().filter(|_| self.verifying.is_empty()) else {
             return;
         };
-        let wait_ms = if context.is_forwarder() || self.is_complete {
+        let wait_ms = if context.is_forwarder() || self.is_complete || context.timing.is_sparse {
             0
         } else if context.is_advertising() {
             SHORT_VERIFY_BATCH_MS

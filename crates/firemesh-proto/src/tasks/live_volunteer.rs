@@ -92,7 +92,7 @@ impl LiveVolunteer {
             // Another volunteer is at work.
             self.0.attempt = 0;
         }
-        if lacks_live_item(context, digest) {
+        if !context.timing.is_sparse && lacks_live_item(context, digest) {
             self.0.volunteer(context);
         }
     }
@@ -124,7 +124,9 @@ impl LiveVolunteer {
         // The digest of a node that hears no forwarder shows its neighbours what it lacks.
         let is_uncovered =
             (UNCOVERED_MS..LIVE_MS).contains(&(context.now_ms - context.peers.heard_ms));
-        if !is_uncovered && !directory.iter_current().any(is_unconnected) {
+        if context.timing.is_sparse
+            || !is_uncovered && !directory.iter_current().any(is_unconnected)
+        {
             return;
         }
         // A node without a position has no neighbours in the picture, and is none to others. Its

@@ -295,7 +295,13 @@ fn forward_notice(context: &mut Context, item: &Received, slot: Slot) {
             is_pushed: false,
         });
     }
-    if item.sender.is_none() || context.selector.is_on_duty(slot) {
+    if item.sender.is_some() && context.timing.is_sparse {
+        // Of two branches, neighbours hold one each somewhere, so the other kinds need only one hop.
+        let is_evidence = item.bytes[0] == NoticeKind::Evidence as u8;
+        context
+            .store
+            .set_relay(item.id, is_evidence.then(Default::default));
+    } else if item.sender.is_none() || context.selector.is_on_duty(slot) {
         context.push_item(item.id, item.sender.is_none());
     }
 }

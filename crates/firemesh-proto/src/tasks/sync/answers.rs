@@ -16,7 +16,7 @@ use crate::parameters::*;
 use crate::tasks::admission::check_time;
 use crate::wire::sync_frame::compute_request_tag;
 
-/// One answer ends with the record that passes this.
+/// One answer ends with the record that passes this, or twice as much during a mass enrolment.
 const MAX_ANSWER_BYTES: usize = 12_000;
 /// A requester's allowance at one holder, in copies of one collection: the rate, the burst, and the
 /// least size of a copy.
@@ -151,10 +151,16 @@ impl Answers {
                 }
             }
         } else {
-            let records = list_missing_records(context, request);
+            let mut records = list_missing_records(context, request);
+            let is_enrolling = collection == Collection::Certificates
+                && sender.enrolment.is_active(context.now_ms)
+                && (context.selector).is_selected(context.get_own_unit(), context.get_round());
+            if is_enrolling && context.selector.is_on_duty(context.time.slot) {
+                records.retain(|record| !sender.enrolment.is_pending(record.id));
+            }
             // Bundles wait for these, and a few fit beside them.
             let is_awaited = collection == Collection::Certificates
-                && records.len() <= MAX_AWAITED_COUNT
+                && (records.len() <= MAX_AWAITED_COUNT || is_enrolling)
                 && may_be_urgent;
             for mut record in records.into_iter().take(max_count) {
                 record.is_urgent |= is_awaited;
@@ -300,13 +306,14 @@ fn list_missing_records(context: &mut Context, request: &Request) -> Vec<HeldRec
                 .map(|record| (!record.is_urgent, record.bytes.len()))
         });
     }
+    let max_byte_count = MAX_ANSWER_BYTES << u8::from(context.load.is_enrolling);
     let mut byte_count = 0;
     (ids.into_iter()
         .filter(|id| !replica.is_record_withheld(*id)))
     .filter_map(|id| replica.find_record(request.collection, id))
     .take_while(|record| {
         let total_count = byte_count + record.bytes.len();
-        std::mem::replace(&mut byte_count, total_count) < MAX_ANSWER_BYTES
+        std::mem::replace(&mut byte_count, total_count) < max_byte_count
     })
     .collect()
 }

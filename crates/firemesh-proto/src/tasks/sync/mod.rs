@@ -4,6 +4,7 @@
 //! status, direct requests and direct frames, which need no key or time in common.
 
 mod answers;
+mod enrolment;
 mod introduction;
 mod receiver;
 mod requests;
@@ -33,7 +34,7 @@ use crate::parameters::*;
 
 define_context! {
     read: [Load, RepairClock, Selector],
-    write: [Activity, Convergence, Link, Outbox, Outputs, Peers, Random, Replica, Timer],
+    write: [Activity, Convergence, Link, Outbox, Outputs, Peers, Random, Replica, Store, Timer],
 }
 
 pub struct Reconciler {
@@ -103,10 +104,19 @@ impl Reconciler {
             self.introduction.observe_doubt(context);
         }
         self.sender.digest_ms = context.now_ms;
+        if self.sender.enrolment.is_repairing(context.now_ms) {
+            (self.requests.exchange).await_record(context.now_ms, Collection::Certificates);
+        }
         let head_ordering = &mut orderings[Collection::Heads as usize];
         // Under congestion a sender can lack some units for long, and have newer heads of others.
         if summary.silent_lag < own.silent_lag && context.load.get_peak_congestion() > 1.0 {
             *head_ordering = Ordering::Greater;
+        }
+        // The counts then differ by live units, whose next runs are on their way.
+        if (context.convergence.are_units_joining(context.now_ms) || context.timing.is_sparse)
+            && summary.silent_lag == own.silent_lag
+        {
+            *head_ordering = Ordering::Equal;
         }
         let ordering = *head_ordering;
         if ordering.is_gt() {
@@ -204,6 +214,12 @@ impl Reconciler {
                     Some(_) => &mut self.requests,
                     None => &mut self.direct_requests,
                 };
+                if request.collection == Collection::Certificates
+                    && self.sender.enrolment.is_active(now_ms)
+                {
+                    requests.exchange.defer_request(request.collection);
+                    return Err(DropReason::NotAddressed);
+                }
                 requests.exchange.observe_request(
                     now_ms,
                     request.holder,
@@ -262,7 +278,9 @@ impl Reconciler {
         self.take_new_records(context, None, false);
         self.sender.observe_fragment(context, bytes, false);
         // A proof or a message may have lacked a certificate, and a part of a record its other parts.
+        // A mass enrolment counts every copy.
         if !is_new
+            && !self.sender.enrolment.is_active(context.now_ms)
             && fragment.count == 1
             && !fragment.is_proof
             && !firemesh_log::is_message(fragment.data)
@@ -274,9 +292,10 @@ impl Reconciler {
             receiver::Assembled::Record(id) => {
                 self.introduction.observe_record(context, id);
                 self.sender.observe_record(context, id);
+                self.take_new_records(context, Some(sender), true);
+                self.sender.enrolment.observe_copy(context, sender, id);
             }
         }
-        self.take_new_records(context, Some(sender), true);
         None
     }
 
@@ -290,7 +309,11 @@ impl Reconciler {
 
     /// Returns whether few nodes could verify an uplink of this node yet.
     pub fn is_introducing(&self, context: &Context, is_known: bool) -> bool {
-        self.introduction.is_pending(context, is_known)
+        (self.introduction).is_pending(context, &self.sender.enrolment, is_known)
+    }
+
+    pub fn is_enrolling(&self, now_ms: Ms) -> bool {
+        self.sender.enrolment.is_active(now_ms)
     }
 
     /// Returns whether a record has been new since the last poll.

@@ -25,6 +25,8 @@ const DIRECT_SHARE: Share = define_share(0.01, 5.0, 60, 1.0);
 const STALL_FAILURE_COUNT: f32 = 4.0;
 /// More ranges of missing certificates than one answer can fill.
 const MAX_RANGE_COUNT: usize = 64;
+/// After a mass enrolment few nodes lack the same certificates, so this many times as many ask at first.
+const ENROLMENT_CONTENTION_DIVISOR: usize = 8;
 const MAX_FILTERED_UNIT_COUNT: usize = 48;
 /// After this many unanswered requests for heads, the next lists the thinned units too.
 const THINNED_FAILURE_COUNT: f32 = 2.0;
@@ -45,9 +47,13 @@ pub struct Requests {
 
 /// While silent units return, other heads that look silent are about to be superseded.
 pub fn may_reconcile_heads(context: &Context) -> bool {
-    !context.convergence.is_active(context.now_ms)
+    !context.convergence.are_heads_paused(context.now_ms)
         && (context.load.congestion < MAX_HEAD_CONGESTION[usize::from(context.is_forwarder())]
-            || is_channel_idle(context))
+            || is_channel_idle(context)
+            // A large fleet is always that congested, and its fresh picture shows that no unit is late.
+|| context.is_saturated()
+                && context.now_ms - context.joined_ms < NEWCOMER_MS
+                && context.is_picture_fresh())
 }
 
 impl Requests {
@@ -64,6 +70,10 @@ impl Requests {
         let role = (context.is_forwarder(), context.selector.neighbour_count);
         self.exchange.observe_summary(now_ms, holder, orderings);
         for collection in Collection::ALL {
+            let role = match collection == Collection::Certificates && context.load.is_enrolling {
+                true => (role.0, role.1 / ENROLMENT_CONTENTION_DIVISOR),
+                false => role,
+            };
             if orderings[collection as usize].is_eq()
                 || slot.is_none()
                     && !collection.is_urgent()
@@ -102,7 +112,10 @@ impl Requests {
             let is_urgent = collection.is_urgent() && failure_count < URGENT_FAILURE_COUNT;
             let share = match slot {
                 None => DIRECT_SHARE,
-                _ if is_urgent || context.is_congested() && is_channel_idle(context) => {
+                _ if is_urgent
+                    || collection == Collection::Certificates && context.load.is_enrolling
+                    || context.is_congested() && is_channel_idle(context) =>
+                {
                     URGENT_SHARE
                 }
                 _ => SYNC_SHARE,

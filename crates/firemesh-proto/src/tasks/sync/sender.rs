@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use firemesh_dissemination::records::PREEMPTIVE_RANK;
+use firemesh_dissemination::state::store::Relay;
 use firemesh_dissemination::view::parts::{Convergence, Load, Outbox, Replica};
 use firemesh_dissemination::view::{Reads, View, Writes};
+use firemesh_dissemination::wire::item::compute_item_id;
 use firemesh_link::budget::Budget;
 use firemesh_link::radio::Ticket;
 use firemesh_log::compress_record;
@@ -17,6 +19,7 @@ use firemesh_types::{FrameType, UnitId, UnixMs};
 use rand::Rng;
 
 use super::Context;
+use super::enrolment::Enrolment;
 use crate::parameters::*;
 use crate::wire::sync_frame::{compute_record_tag, encode_sync_frame};
 
@@ -36,6 +39,11 @@ const KEY_RESERVE_FRACTION: f64 = 0.9;
 const PUSH_SHARE: f64 = 0.35;
 const PUSH_BURST_S: f64 = 0.2;
 const SUBMISSION_COST_FACTOR: f64 = 3.0;
+/// The same for a mass enrolment, whose certificates go a frame at a time, once the last frame has left the outbox.
+const ENROLMENT_SHARE: f64 = 0.45;
+const ENROLMENT_BURST_S: f64 = 0.05;
+const ENROLMENT_BATCH_COUNT: usize = 3;
+const ENROLMENT_OUTBOX_BYTES: usize = 400;
 /// Records of this rank or a lower one have a deadline.
 const URGENT_RANK: u32 = PREEMPTIVE_RANK + 1;
 /// The outbox holds this much of a rank at most, so that a later, more urgent record overtakes the rest.
@@ -72,6 +80,7 @@ pub struct Sender {
     repeat_ms: Ms,
     repeat_count: u32,
     proof_contention: Contention,
+    pub enrolment: Enrolment,
     /// When a digest last came.
     pub digest_ms: Ms,
 }
@@ -114,7 +123,7 @@ pub fn queue_head(
     unit: UnitId,
 ) {
     if let Some(head) = context.replica.ledger.get_latest_head(unit)
-        && !context.convergence.is_active(context.now_ms)
+        && !context.convergence.are_heads_paused(context.now_ms)
         && context.count_queued_record_bytes(HEAD_RANK) < 4 * MAX_OUTBOX_BYTES
     {
         for item in split_head(context, &head.item.bytes) {
@@ -205,12 +214,30 @@ impl Sender {
         } else if is_own {
             (self.repeat_ms, self.repeat_count) = (now_ms + REPEAT_INTERVAL_MS, 0);
         }
+        if record.collection == Collection::Certificates
+            && !is_own
+            && self.enrolment.add_certificate(context, record.id)
+        {
+            return;
+        }
         if is_own && record.collection != Collection::Proofs {
             self.backlog.insert(key, Ms::MAX);
         } else if !is_broadcast
             && (!record.is_urgent || context.replica.is_record_withheld(record.id))
         {
             self.backlog.insert(key, now_ms + BACKLOG_TIMEOUT_MS);
+        } else if context.timing.is_sparse && !is_own && context.get_uptime_ms() >= CATCH_UP_MS {
+            for item in split_record(context, record, None) {
+                let (id, record_rank) = (compute_item_id(&item), Some(get_rank(record)));
+                context.store.insert(now_ms, id, &item);
+                context.store.set_relay(
+                    id,
+                    Some(Relay {
+                        record_rank,
+                        ..Relay::default()
+                    }),
+                );
+            }
         } else if is_forwarder_of(context, record)
             && !(is_own && record.bytes.len() > MAX_PUSHED_PROOF_BYTES)
         {
@@ -305,11 +332,12 @@ impl Sender {
         if !context.replica.spread.unconfirmed_ids.is_empty() && context.is_due(self.repeat_ms) {
             self.repeat_unconfirmed(context);
         }
+        self.push_enrolment(context);
         if self.queue.is_empty() && self.backlog.is_empty() {
             return;
         }
         let (now_ms, now) = (context.now_ms, context.time.now);
-        let is_paused = context.convergence.is_active(now_ms);
+        let is_paused = context.convergence.are_heads_paused(now_ms);
         (self.queue)
             .retain(|queued| now_ms < queued.expiry_ms && !(is_paused && queued.rank == HEAD_RANK));
         let rate = context.load.get_forwarder_rate(PUSH_SHARE);
@@ -342,8 +370,14 @@ impl Sender {
                 ..
             } = self.queue.remove(index);
             // Bundles wait for a live unit's certificate, and a push that is sent late only repeats the next round's.
-            let is_before_bundles = rank <= URGENT_RANK || rank == CERTIFICATE_RANK && !is_answer;
-            let length = context.queue_record_item(item, rank, is_before_bundles);
+            // A large fleet's forwarder always has a bundle, behind which heads would expire.
+            let is_before_bundles = rank <= URGENT_RANK
+                || rank == CERTIFICATE_RANK && !is_answer
+                || rank == HEAD_RANK && is_answer && context.is_saturated();
+            let length = match is_before_bundles && self.enrolment.is_active(now_ms) {
+                true => context.queue_paced_record_item(item, rank),
+                false => context.queue_record_item(item, rank, is_before_bundles),
+            };
             match is_answer {
                 true if rank > URGENT_RANK && rank != HEAD_RANK => {
                     self.charge_answer(length, false)
@@ -354,6 +388,30 @@ impl Sender {
         }
         if !self.queue.is_empty() || !self.backlog.is_empty() && is_forwarder(context) {
             context.is_due(now_ms + RETRY_MS);
+        }
+    }
+
+    /// The outbox stays short, so that what other forwarders send meanwhile is not repeated.
+    fn push_enrolment(&mut self, context: &mut Context) {
+        if !self.enrolment.remove_expired(context.now_ms) {
+            return;
+        }
+        let rate = context.load.get_forwarder_rate(ENROLMENT_SHARE);
+        self.push_budget.set_rate(rate, rate * ENROLMENT_BURST_S);
+        let has_room = self.push_budget.has_balance(context.time.now)
+            && context.count_queued_record_bytes(CERTIFICATE_RANK) < ENROLMENT_OUTBOX_BYTES;
+        for _ in 0..usize::from(has_room) * ENROLMENT_BATCH_COUNT {
+            let Some(id) = self.enrolment.take_next_id(context) else {
+                break;
+            };
+            let record = context.replica.records.get(id).cloned();
+            for item in record.map_or(Vec::new(), |record| split_record(context, &record, None)) {
+                let length = context.queue_paced_record_item(item, CERTIFICATE_RANK);
+                self.push_budget.charge(length as f64);
+            }
+        }
+        if context.is_advertising() || !context.outbox.queue.is_empty() {
+            context.is_due(context.now_ms + RETRY_MS);
         }
     }
 
