@@ -39,6 +39,7 @@ The problem, the options with their numbers, and the choice. These shaped today'
 ### Large fires and several nets
 
 - [Large fires: repeaters, failover and thinning](thinning.md)
+- [A mesh of crews alone](sparse-mesh.md)
 - [The backhaul](backhaul.md)
 - [Imports: 2,400 units on four nets](imports.md)
 - [A second radio](second-radio.md)
@@ -65,6 +66,7 @@ The problem, the options with their numbers, and the choice. These shaped today'
 - [A correct majority looked like a replay](time-challenge.md)
 - [One exchange for all records](one-exchange.md)
 - [Spreading records beside the live stream](record-spread.md)
+- [A mass enrolment, and a shift's silent heads](mass-enrolment.md)
 - [The budget for requests of proofs and key changes](urgent-record-requests.md)
 - [Silent heads and the hold-back under rotating](silent-heads.md)
 - [What a restarted node may show first](hold-back.md)
