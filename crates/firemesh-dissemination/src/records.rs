@@ -11,6 +11,8 @@ use crate::wire::item::{Item, compute_item_id};
 
 /// The rank of records that wait for no bundle: an emergency, and a rotated key's certificate, on which bundles depend.
 pub const PREEMPTIVE_RANK: u32 = 99;
+/// Records of this rank or a lower one have a deadline.
+pub const URGENT_RANK: u32 = PREEMPTIVE_RANK + 1;
 /// A queued item is dropped after this long, and this much more for each further fragment of its record.
 const RECORD_EXPIRY_MS: Ms = 1500;
 const FRAGMENT_EXPIRY_MS: Ms = 250;

@@ -96,3 +96,19 @@ impl Convergence {
         !was_paused && self.are_heads_paused(now_ms)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_unit_that_was_silent_pauses_the_heads() {
+        for is_newcomer in [false, true] {
+            let mut convergence = Convergence::default();
+            convergence.observe_return(Monotonic::default(), 0, is_newcomer);
+            assert!(convergence.is_active(1));
+            assert_eq!(convergence.are_heads_paused(1), !is_newcomer);
+            assert_eq!(convergence.are_units_joining(1), is_newcomer);
+        }
+    }
+}

@@ -12,6 +12,7 @@ use fixedbitset::FixedBitSet;
 use crate::define_context;
 use crate::forwarder_set::{Topology, compute_rendezvous_hash};
 use crate::parameters::*;
+use crate::records::URGENT_RANK;
 use crate::state::sparse::is_global_run;
 use crate::state::store::{LiveItem, Relay, list_units};
 use crate::tasks::link_reporter::LinkReporter;
@@ -125,7 +126,7 @@ pub fn forward_items(context: &mut Context, link_reporter: &LinkReporter) {
         };
         relay.is_queued = true;
         if let Some(rank) = relay.record_rank {
-            context.queue_paced_record_item(bytes, rank);
+            context.queue_record_item(bytes, rank, rank <= URGENT_RANK);
         } else if !is_pushed {
             context.push_item(id, false);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use firemesh_dissemination::records::PREEMPTIVE_RANK;
+use firemesh_dissemination::records::{PREEMPTIVE_RANK, URGENT_RANK};
 use firemesh_dissemination::state::store::Relay;
 use firemesh_dissemination::view::parts::{Convergence, Load, Outbox, Replica};
 use firemesh_dissemination::view::{Reads, View, Writes};
@@ -44,8 +44,6 @@ const ENROLMENT_SHARE: f64 = 0.45;
 const ENROLMENT_BURST_S: f64 = 0.05;
 const ENROLMENT_BATCH_COUNT: usize = 3;
 const ENROLMENT_OUTBOX_BYTES: usize = 400;
-/// Records of this rank or a lower one have a deadline.
-const URGENT_RANK: u32 = PREEMPTIVE_RANK + 1;
 /// The outbox holds this much of a rank at most, so that a later, more urgent record overtakes the rest.
 const MAX_OUTBOX_BYTES: usize = 2400;
 const MAX_QUEUE_LENGTH: usize = 256;
