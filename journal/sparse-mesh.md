@@ -75,6 +75,7 @@ On the second ring, with six blackholes, an equivocator, a revocation and an eme
 
 ## Not reached
 
+- **Leaving is slow.** `ip-crews-first-600` becomes sparse before its drones launch. On seeds 2001 to 2003 it then has 101,231, 299,366 and 222,013 late pairs, and 8,255, 79,345 and 42,922 without the sparse mesh. The cause was not traced.
 - **Near pairs at the edge of the range.** 1.5 km is also the range, and no node forwards a local bundle for a pair that has just moved apart. That was estimated at 11% of the channel, and not built.
 - **A unit that changes its region** can miss a period, and so can a run that its collector loses.
 - **Silent units' last positions** cross by the exchange of heads, and miss their 10 s.
