@@ -12,7 +12,7 @@ TAG_BYTES = 8
 ENVELOPE_BYTES = 1 + TAG_BYTES
 HOP_KEY_BYTES = CIPHER_KEY_BYTES = 32
 TAG_KEY_BYTES = 16
-KEY_CONTEXT = b"firemesh 2027-01 UDP radio datagram keys, version 3"
+KEY_CONTEXT = b"firemesh 2027-01 UDP radio datagram keys, version 4"
 WORD_MASK = 0xFFFFFFFF
 # The columns, and then the diagonals, of a state of 4 by 4 words.
 QUARTERS = [

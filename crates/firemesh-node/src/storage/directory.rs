@@ -41,8 +41,9 @@ pub struct OpenedState {
 const VERSION_FILE_NAME: &str = "version";
 const VERSION_PREFIX: &str = "firemesh state ";
 /// A release that wrote 1 would take the proofs, heads and history of 2 for damage. One that wrote 2
-/// would do so with the heads and history of 3, and hide its emergencies and zones.
-const VERSION: u32 = 3;
+/// would do so with the heads and history of 3, and hide its emergencies and zones. One that wrote 3
+/// would drop the supersessions and corrected dates of 4.
+const VERSION: u32 = 4;
 pub(super) const HISTORY_PREFIX: &str = "history-";
 
 impl StateDirectory {

@@ -15,7 +15,7 @@ use siphasher::sip::SipHasher24;
 pub(super) const ENVELOPE_BYTES: usize = 1 + size_of::<Tag>();
 
 /// The format's version is part of the key, and takes no byte of a datagram.
-const KEY_CONTEXT: &str = "firemesh 2027-01 UDP radio datagram keys, version 3";
+const KEY_CONTEXT: &str = "firemesh 2027-01 UDP radio datagram keys, version 4";
 
 /// The library computes four blocks at once in less time than two one by one.
 const KEYSTREAM_BATCH_BYTES: usize = 256;
@@ -109,7 +109,7 @@ mod tests {
         let (_, datagram) = DatagramKey::derive(HopKey([1; 32])).encrypt(7, b"44.06884,-121.31419");
         assert_eq!(
             hex::encode(datagram),
-            "073004ab671482462cb6d2bd18e964f944787e8bda3a8ff269f6dba6"
+            "0755e2f73ca17143ecb1e3fd7c1107f06e902c503b504a3b894e36cd"
         );
     }
 
