@@ -1,7 +1,7 @@
 # A mass enrolment, and a shift's silent heads
 
 In `mutual-aid-600`, 270 units that are in no roster switch on together, and were up to 40 s late. The goal was 10 s. Their certificates need 4.4 s of the whole channel.
-Figures are `sim` runs with the start moved to 10 s, on seeds 2501 to 2504, which were used for tuning. [The known issues](../docs/known-issues.md) have the final one.
+Figures are `sim` runs with the start moved to 10 s, on seeds 2501 to 2504, which were used for tuning. On the new seeds 2551 to 2553, in 45 s of the scenario itself, the greatest latency is 12.3, 10.4 and 12.0 s, so **the goal is not reached**.
 
 ## Where the time went
 
@@ -28,7 +28,7 @@ A count of each certificate's first reception, first push and last reception sho
 A signing interval of four gave the same, and made the rostered units later. Letting each new unit sign once, so that the sets cover it, gained nothing: its bundles cost what its repairs saved.
 
 **Cost.** The new units' runs wait, so about a fifth more pairs are late, and none by much more than the others. With 80 new units on an idle channel, that wait raised the late pairs from 3,615 to 48,247.
-So it applies only on a channel that is not idle, and those 80 have 736. The rostered units' greatest latency is 3 to 4.5 s, and was 4.4 to 5.2 s.
+So it applies only on a channel that is not idle, and those 80 have 736. The rostered units' greatest latency is 3 to 4.5 s here, and 4.4 to 5.4 s on the new seeds. It was 4.4 to 5.2 s.
 
 **What stands in the way of 10 s.** The pushes take 8 s beside the rostered units' third of the channel. The sets do not cover units that they do not know, so some lack a quarter of the certificates, and fetch those in 2 s more.
 
@@ -44,4 +44,10 @@ In `large-fire-800`, a shift of 65 switches on over 10 s, and its nodes took ove
 | A large fleet with a fresh picture needs a majority to release a head, and not unanimity | 0 |
 
 The first guess was that the heads arrived late. After the first two changes they arrived in 5 s and were held back: such a fleet is always predicted to be past capacity, and each later newcomer disagreed.
-The last change was not measured alone. `large-fire-thinned-1200`, compressed to 47 s, still has about 600.
+The last change was not measured alone. These are whole runs on new seeds:
+
+| Scenario | Seed | Late last positions | Late pairs | Within 1.5 km | Greatest latency |
+| --- | --- | --- | --- | --- | --- |
+| `large-fire-800` | 2551 | 0 | 0 | 0 | 2.9 s |
+| `large-fire-800` | 2552 | 0 | 1,070 | 0 | 3.2 s |
+| `large-fire-thinned-1200` | 2551 | 343 | 68 | 29 | 10.03 s |

@@ -3,7 +3,7 @@
 `no-aircraft-600` had 73% of its pairs late at a far deadline of 15 s, most far units were never shown, and 2 to 4% of the pairs within 1.5 km were late. [An earlier attempt](thinning.md#crews-alone) changed no far age.
 The goal was exit 0. **It is not reached.** Far units now have an age of about 16 s, and near ones are nearly all on time.
 
-Unless stated, figures are single `sim` runs of 42 to 72 s on seed 2501, which was used for tuning. [The manual](../docs/large-fires.md#without-drones-or-repeaters) has the final ones.
+Unless stated, figures are single `sim` runs of 42 to 72 s on seed 2501, which was used for tuning. [The manual](../docs/large-fires.md#without-drones-or-repeaters) has the final ones. The two false starts below are CI's own seeds.
 
 ## Why thinning did not hold
 
