@@ -589,7 +589,13 @@ impl RotatingNode {
             context.peers.decay_failures();
             self.link_reporter
                 .update_link_report(&mut context.narrow(), range_codes);
-            if context.replica.clock.has_gnss_time() {
+            // A hub has only its peers' time. The wall clock alone does not count.
+            if context
+                .replica
+                .clock
+                .get_interval(context.time.now)
+                .is_some()
+            {
                 context
                     .replica
                     .history

@@ -237,3 +237,17 @@ fn replays_alone_give_a_listener_no_age() {
     assert!(mesh.nodes[0].entries.contains_key(&1));
     assert_eq!(mesh.nodes[0].time_base, None);
 }
+
+#[test]
+fn node_without_gnss_removes_its_expired_history_once_neighbours_give_the_time() {
+    for has_neighbours in [true, false] {
+        let mut mesh = Mesh::start(if has_neighbours { 3 } else { 1 }, |nodes| {
+            nodes[0].has_gnss = false;
+            // More files than the 186 that are always kept.
+            (nodes[0].files).extend((1..=200).map(|slot| (StateFile::History(slot), Vec::new())));
+        });
+        mesh.run_for(10);
+        let is_held = |slot| mesh.nodes[0].files.contains_key(&StateFile::History(slot));
+        assert_eq!([1, 100].map(is_held), [!has_neighbours, true]);
+    }
+}
