@@ -98,6 +98,9 @@ pub struct HopSchedule {
     phase: Phase,
     phase_end_ms: UnixMs,
     period_index: i64,
+    /// How much earlier than by the node's time the windows begin: in this period, and from the next on.
+    window_lead_ms: i64,
+    next_window_lead_ms: i64,
     /// When frames on the own key last arrived in this probe window, and in how many dwells.
     probe_heard_ms: UnixMs,
     probe_count: u8,
@@ -186,6 +189,10 @@ impl HopSchedule {
         (self.replaced_keys).extend(self.undo_keys.drain(..index.unwrap_or(0)));
     }
 
+    pub(crate) fn set_window_lead_ms(&mut self, lead_ms: i64) {
+        self.next_window_lead_ms = lead_ms;
+    }
+
     pub fn observe_other_key(&mut self) {
         self.has_heard_other_key = true;
     }
@@ -232,6 +239,8 @@ impl HopSchedule {
             phase: Phase::Other,
             phase_end_ms: 0,
             period_index: 0,
+            window_lead_ms: 0,
+            next_window_lead_ms: 0,
             probe_heard_ms: 0,
             probe_count: 0,
             frame_counts: Default::default(),
@@ -345,6 +354,7 @@ impl HopSchedule {
         let period_index = now_ms.div_euclid(PERIOD_MS);
         if period_index != self.period_index {
             self.period_index = period_index;
+            self.window_lead_ms = self.next_window_lead_ms;
             self.phase_end_ms = now_ms;
             self.detect_wrong_key();
         }
@@ -481,11 +491,20 @@ impl HopSchedule {
             *blake3::keyed_hash(&self.fallback_key.0, &period_index.to_be_bytes()).as_bytes();
         period_index * PERIOD_MS
             + i64::from(u16::from_be_bytes([high, low])) % (PERIOD_MS - 2 * WINDOW_MS)
+            - self.window_lead_ms
     }
 
     fn find_phase(&self, now_ms: UnixMs) -> (Phase, UnixMs) {
-        let period_start_ms = self.period_index * PERIOD_MS;
-        let start_ms = self.compute_window_start_ms(self.period_index);
+        let period_end_ms = (self.period_index + 1) * PERIOD_MS;
+        // A lead can move the next period's window into this one.
+        let next_start_ms = self.compute_window_start_ms(self.period_index + 1);
+        let (start_ms, max_end_ms) = match now_ms >= next_start_ms {
+            true => (next_start_ms, period_end_ms),
+            false => (
+                self.compute_window_start_ms(self.period_index),
+                period_end_ms.min(next_start_ms),
+            ),
+        };
         let window_index = (now_ms - start_ms).div_euclid(WINDOW_SPACING_MS);
         let window_start_ms = start_ms + window_index * WINDOW_SPACING_MS;
         let (phase, end_ms) = match (now_ms < window_start_ms + WINDOW_MS, window_index) {
@@ -493,7 +512,7 @@ impl HopSchedule {
             (true, _) => (Phase::ProbeWindow, window_start_ms + WINDOW_MS),
             (false, _) => (Phase::Other, window_start_ms + WINDOW_SPACING_MS),
         };
-        (phase, end_ms.min(period_start_ms + PERIOD_MS))
+        (phase, end_ms.min(max_end_ms))
     }
 }
 

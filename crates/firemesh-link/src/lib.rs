@@ -16,6 +16,7 @@ pub mod radio;
 pub mod receipts;
 pub mod token_chain;
 pub mod transit;
+pub mod window_lead;
 pub mod window_minimum;
 pub mod work_stamp;
 

@@ -13,6 +13,7 @@ use crate::hop_schedule::HopSchedule;
 use crate::pair_keys::PairKeyCache;
 use crate::parameters::BLAME_MS;
 use crate::radio::{Radio, Ticket};
+use crate::window_lead::WindowLead;
 
 /// The variants mean the same as those of the node's output.
 #[derive(Debug)]
@@ -32,6 +33,7 @@ pub enum Output {
 pub struct Link {
     pub radio: Radio,
     pub hop_schedule: HopSchedule,
+    pub window_lead: WindowLead,
     pub drops: DropCounters,
     pair_keys: PairKeyCache,
     /// By unit: until when its frames are dropped, and under which key. A replacement is not to blame.
@@ -44,6 +46,7 @@ impl Link {
         Self {
             radio: Radio::new(profile),
             hop_schedule: HopSchedule::new(identity),
+            window_lead: WindowLead::default(),
             drops: DropCounters::default(),
             pair_keys: PairKeyCache::default(),
             ignored_until_ms: Vec::new(),
@@ -59,6 +62,13 @@ impl Link {
     pub fn transmit(&mut self, now_ms: Ms, frame: Vec<u8>, frame_type: FrameType, ticket: Ticket) {
         self.radio.push_frame(now_ms, ticket);
         self.outputs.push(Output::Transmit { frame, frame_type });
+    }
+
+    /// Call it once in each slot.
+    pub fn align_windows(&mut self, now_ms: Ms, time_ms: UnixMs) {
+        let hold_ms = self.radio.batches.get_interval_ms() / 2;
+        let lead_ms = self.window_lead.compute_lead_ms(now_ms, time_ms, hold_ms);
+        self.hop_schedule.set_window_lead_ms(lead_ms);
     }
 
     /// Loads the hop key for `time`, and returns when that may change.

@@ -327,6 +327,15 @@ impl RotatingNode {
         context.observe_live_unit(sender);
         let is_reliable = (context.peers.get(sender))
             .is_some_and(|peer| context.is_reliable(peer) && !peer.is_stray());
+        if is_signed && is_reliable {
+            let arrived_ms = (context.peers).to_own_time_ms(sender, broadcast.uptime_ms, now_ms);
+            (context.link.window_lead).observe_frame(
+                sender,
+                arrived_ms,
+                broadcast.time_ms,
+                broadcast.is_behind,
+            );
+        }
         if broadcast.is_flooded {
             context.link.radio.flood_claims_ms.insert(sender, now_ms);
             if is_reliable {
@@ -633,6 +642,9 @@ impl RotatingNode {
             );
         }
         context.load.is_enrolling = self.reconciler.is_enrolling(context.now_ms);
+        context
+            .link
+            .align_windows(context.now_ms, context.time.unix_ms);
         context.load.latency_ms = context.peers.get_latency_ms();
         (context.load).update_signing_interval(
             self.slot,

@@ -25,7 +25,7 @@ use crate::tasks::feedback::{Feedback, needs_probes, take_receipts};
 use crate::tasks::link_reporter::LinkReporter;
 use crate::tasks::tagger::Tagger;
 use crate::wire::broadcast::{
-    Broadcast, Digest, MAX_DIGEST_ITEM_COUNT, REPORT_COUNT, ReceiverTags,
+    BEHIND_MARKER_BYTES, Broadcast, Digest, MAX_DIGEST_ITEM_COUNT, REPORT_COUNT, ReceiverTags,
 };
 use crate::wire::item::Item;
 use crate::wire::parity::{Parity, SYMBOL_BYTES};
@@ -494,6 +494,8 @@ impl Transmitter {
         if now_ms - self.signed_ms > ROUND_MS {
             self.resumed_ms = now_ms;
         }
+        let is_behind = context.link.window_lead.is_behind() && room >= BEHIND_MARKER_BYTES;
+        room -= usize::from(is_behind) * BEHIND_MARKER_BYTES;
         // Polls and receipts are frequent and short, and a token admits them.
         let is_feedback_only = is_live.is_none() && digest.is_none();
         let tags = match is_feedback_only && now_ms - self.resumed_ms >= ANCHOR_MS {
@@ -511,6 +513,7 @@ impl Transmitter {
         };
         let broadcast = Broadcast {
             time_ms: context.time.unix_ms,
+            is_behind,
             uptime_ms: now_ms as u16,
             time_source: context
                 .replica

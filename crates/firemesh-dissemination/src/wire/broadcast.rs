@@ -32,6 +32,9 @@ const POLL_COUNT_BITS: u32 = 2;
 pub const MAX_POLL_COUNT: usize = (1 << POLL_COUNT_BITS) - 1;
 
 const TIME_HIGH_BITS: u32 = 27;
+/// Precedes the time's high bits if the sender is behind. No time before the year 2248 has these.
+const BEHIND_MARKER: u64 = (1 << TIME_HIGH_BITS) - 1;
+pub const BEHIND_MARKER_BYTES: usize = TIME_HIGH_BITS.div_ceil(8) as usize;
 /// In place of the length of the receiver tags' bitmap, which is always less.
 const UNSIGNED_MARKER: u8 = u8::MAX;
 
@@ -44,6 +47,8 @@ pub fn is_unsigned(frame: &[u8]) -> bool {
 pub struct Broadcast<'a> {
     pub time_ms: UnixMs,
     pub time_source: TimeSource,
+    /// True if the time of some of the sender's neighbours is ahead of `time_ms`.
+    pub is_behind: bool,
     /// The low bits of the sender's monotonic time in milliseconds. No correction of a clock moves it, so it measures delays.
     pub uptime_ms: u16,
     /// Bit `n` claims that the sender is in the forwarder set of `n` rounds before the next one.
@@ -193,6 +198,9 @@ impl<'a> Broadcast<'a> {
         stamp.write(&mut frame);
         frame.extend(receiver_tags);
         let mut writer = BitWriter::default();
+        if self.is_behind {
+            writer.write_bits(TIME_HIGH_BITS, BEHIND_MARKER);
+        }
         writer.write_bits(TIME_HIGH_BITS, self.time_ms as u64 >> u16::BITS);
         writer.write_bits(2, self.time_source as u64);
         writer.write_bits(4, self.duty_mask.into());
@@ -253,9 +261,13 @@ impl<'a> Broadcast<'a> {
     /// `body` follows the receiver tags, and has no signature.
     pub fn decode(stamp: Stamp, body: &'a [u8], current_slot: Slot) -> Option<Self> {
         let mut reader = BitReader::new(body);
+        let (is_behind, high_bits) = match reader.read_bits(TIME_HIGH_BITS)? {
+            BEHIND_MARKER => (true, reader.read_bits(TIME_HIGH_BITS)?),
+            high_bits => (false, high_bits),
+        };
         let broadcast = Self {
-            time_ms: (reader.read_bits(TIME_HIGH_BITS)? << u16::BITS | u64::from(stamp.time))
-                as UnixMs,
+            time_ms: (high_bits << u16::BITS | u64::from(stamp.time)) as UnixMs,
+            is_behind,
             time_source: TimeSource::from_repr(reader.read_bits(2)? as u8)?,
             duty_mask: reader.read_bits(4)? as u8,
             signing_interval: reader.read_bits(4)? as u8 + 1,

@@ -102,6 +102,7 @@ prop_compose! {
 prop_compose! {
     fn generate_broadcast()(
         duty_mask in 0..16u8,
+        is_behind: bool,
         signing_interval in 1..=8u8,
         [is_busy, is_flooded, is_probe] in any::<[bool; 3]>(),
         polls in vec(generate_poll(), 0..=3),
@@ -114,6 +115,7 @@ prop_compose! {
     ) -> Broadcast<'static> {
         Broadcast {
             time_ms: NOW_MS,
+            is_behind,
             duty_mask,
             signing_interval,
             is_busy,
