@@ -27,7 +27,7 @@ define_context! {
 }
 
 const MAX_TAGGED_TOKEN_COUNT: usize = 128;
-/// A radio's latency can make a frame arrive this long after a later one.
+/// A radio's latency can make a frame arrive this long after a later one, or one batch after that.
 const MAX_REORDER_MS: Ms = 100;
 /// One guessed tag in 256 is valid. The wrong ones pay for its check, so that guesses at any rate
 /// leave the budget to the real sender.
@@ -161,7 +161,7 @@ impl Admission {
         let (stamp, body) = Stamp::decode(body).ok_or(DropReason::Malformed)?;
         check_time(context, unit, expand_time(stamp.time, context.time.unix_ms))?;
         let sender = self.get_sender(unit);
-        if !sender.take_token(context.now_ms, stamp)? {
+        if !sender.take_token(context, stamp)? {
             return Err(DropReason::BadToken);
         }
         let Some(polluted_ms) = (context.peers.get(unit).map(|peer| peer.polluted_ms))
@@ -201,7 +201,7 @@ impl Admission {
         tags: ReceiverTags,
     ) -> Result<Credential, DropReason> {
         let now = context.time.now;
-        let (credential, is_paid) = if self.get_sender(unit).take_token(context.now_ms, stamp)? {
+        let (credential, is_paid) = if self.get_sender(unit).take_token(context, stamp)? {
             let budget = self.get_sender(unit).get_check_budget(context, unit);
             (Credential::Token, budget.try_spend(now, 1.0))
         } else if self.check_tag(context, unit, stamp, tags) {
@@ -266,7 +266,9 @@ impl Sender {
     }
 
     /// Returns whether the stamp has one of the next tokens, or one that was just skipped.
-    fn take_token(&mut self, now_ms: Ms, stamp: Stamp) -> Result<bool, DropReason> {
+    fn take_token(&mut self, context: &Context, stamp: Stamp) -> Result<bool, DropReason> {
+        let (now_ms, batch_interval_ms) =
+            (context.now_ms, context.link.radio.batches.get_interval_ms());
         let Some(anchor) = &mut self.anchor else {
             return Ok(false);
         };
@@ -281,7 +283,7 @@ impl Sender {
             self.advanced_ms = now_ms;
             Ok(true)
         } else if self.skipped_mask & bit != 0
-            && now_ms - self.advanced_ms <= MAX_REORDER_MS
+            && now_ms - self.advanced_ms <= MAX_REORDER_MS + batch_interval_ms
             && anchor.follows(age, &stamp.token)
         {
             self.skipped_mask &= !bit;
@@ -458,6 +460,23 @@ mod tests {
         let results =
             [&first, &third, &second, &second].map(|frame| link.admit_frame(frame).is_ok());
         assert_eq!(results, [true, true, true, false]);
+    }
+
+    #[test]
+    fn an_overtaken_frame_is_admitted_from_the_next_batch() {
+        const BATCH_INTERVAL_MS: Ms = 102;
+        for has_batches in [false, true] {
+            let mut link = Link::new();
+            for index in (0..400).filter(|_| has_batches) {
+                (link.context.link.radio.batches).observe_arrival(index / 20 * BATCH_INTERVAL_MS);
+            }
+            let [first, second, third] =
+                [30, 20, 10].map(|age_ms| link.encode_frame(NOW_MS - age_ms));
+            link.admit_frame(&first).unwrap();
+            link.admit_frame(&third).unwrap();
+            link.context.now_ms += BATCH_INTERVAL_MS;
+            assert_eq!(link.admit_frame(&second).is_ok(), has_batches);
+        }
     }
 
     #[test]
