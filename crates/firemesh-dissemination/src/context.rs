@@ -440,9 +440,11 @@ impl<A: Access> View<A> {
                 << (self.outbox.loss_count / 3).min(3);
         }
         if !self.link.radio.has_sensor() {
-            return RECEIPT_TIMEOUT_MS
-                + RECEIPT_LATENCY_COUNT * self.peers.get_latency_ms()
+            let margin_ms = RECEIPT_LATENCY_COUNT * self.peers.get_latency_ms()
                 + TIMEOUT_DELAY_COUNT * self.get_queue_delay_ms();
+            // A needless repeat costs less than a further round trip.
+            return RECEIPT_TIMEOUT_MS
+                + margin_ms / (1 + Ms::from(self.load.has_long_round_trip()));
         }
         if let Some(interval_ms) = self.load.get_acknowledgement_interval_ms() {
             return (MAX_ACKNOWLEDGER_COUNT as Ms - 1) * interval_ms + self.load.get_frame_ms();

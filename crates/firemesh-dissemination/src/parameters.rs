@@ -271,6 +271,10 @@ pub(crate) const REPEAT_SPREAD_MS: Ms = 20;
 /// From this latency on, each repeat has one more copy.
 pub(crate) const LONG_LATENCY_MS: Ms = 40;
 pub(crate) const MAX_UPLINK_COPY_COUNT: u8 = 4;
+/// With a long round trip, a repeat instead has one more copy below each of these times until its deadline.
+pub(crate) const COPY_REMAINING_MS: [Ms; 3] = [950, 700, 500];
+/// Its origin then sends it, and its collector polls for it, this much longer.
+pub(crate) const LONG_EXTENSION_MS: Ms = 450;
 /// Above this congestion, an IP radio's polls are more likely queued than lost.
 pub(crate) const MAX_BLIND_CONGESTION: f64 = 1.8;
 /// A run that its collector has not bundled counts as sent this often, since as little time remains.
@@ -331,6 +335,8 @@ pub(crate) const EXPECTATION_MS: Ms = 700;
 /// The least time between two bundles of one collector and slot, and the most that congestion makes of it.
 pub(crate) const BUNDLE_INTERVAL_MS: Ms = 130;
 pub(crate) const MAX_BUNDLE_INTERVAL_MS: Ms = 450;
+/// With a long round trip, a bundle needs this long to cross the mesh without a repair.
+pub(crate) const LONG_PATH_MS: Ms = 600;
 /// On a scarce channel, backups and origins wait this many latencies longer for a bundle, up to the limit.
 /// A collector waits half as long for further uplinks, up to its own.
 pub(crate) const REPAIR_MARGIN_LATENCY_COUNT: Ms = 8;

@@ -646,6 +646,8 @@ impl RotatingNode {
             .link
             .align_windows(context.now_ms, context.time.unix_ms);
         context.load.latency_ms = context.peers.get_latency_ms();
+        context.peers.has_batch_bursts =
+            context.load.has_long_round_trip() && context.peers.batch_interval_ms > 0;
         (context.load).update_signing_interval(
             self.slot,
             context.now_ms,

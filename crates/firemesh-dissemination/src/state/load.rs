@@ -572,6 +572,12 @@ impl Load {
         self.scarcity > 0.5
     }
 
+    /// Returns whether a large fleet on a fast IP radio has time for only two or three repairs of a run.
+    /// Copies then replace most of those. See `journal/long-round-trips.md`.
+    pub fn has_long_round_trip(&self) -> bool {
+        self.is_fleet_large() && self.is_scarce() && self.latency_ms >= LONG_LATENCY_MS
+    }
+
     /// Returns the airtime of a typical data frame.
     pub fn get_frame_ms(&self) -> Ms {
         (1000.0 * self.get_cost(self.get_coded_payload()) / self.get_bytes_per_s()) as Ms

@@ -31,6 +31,7 @@ const AVERAGED_SPREAD_MS: Ms = 25;
 const CONTENTION_WINDOW_MS: Ms = 100;
 const LONG_DELAY_WINDOW_MS: Ms = 150;
 const LONG_DELAY_PERCENTILE: usize = 75;
+const BURST_DELAY_PERCENTILE: usize = 80;
 const MAX_PEER_COUNT: usize = 256;
 /// How long a peer's last frame counts towards the delay.
 const DELAY_WINDOW_MS: Ms = 300;
@@ -97,6 +98,9 @@ pub struct Peers {
     short_round_trip: WindowMinimum,
     /// The time between the batches in which this node's radio delivers frames, or 0.
     pub batch_interval_ms: Ms,
+    /// True if a large fleet reacts to each batch at once. The polled latency then includes that burst's
+    /// queue, and only the senders of long frames show a full channel.
+    pub has_batch_bursts: bool,
     /// How long the frames that arrive now have waited for this node's processor.
     pub receive_lag_ms: Ms,
     /// True if the fleet is too small to keep a queue standing.
@@ -219,6 +223,7 @@ impl Peers {
             short_round_trip: WindowMinimum::default(),
             is_channel_idle: false,
             batch_interval_ms: 0,
+            has_batch_bursts: false,
             receive_lag_ms: 0,
             delivery_ratios: [if is_channel_slow { 0.93 } else { 0.9 }, 0.3],
             sample_counts: [0.0; 2],
@@ -370,8 +375,12 @@ impl Peers {
         let has_neighbour = recent.clone().any(|peer| !peer.is_stray());
         let neighbours = recent.filter(|peer| !has_neighbour || !peer.is_stray());
         let delays_ms = neighbours.map(|peer| self.get_wait_ms(peer));
-        self.queue_delay_ms = find_peer_percentile(delays_ms, self.delay_percentile)
-            .map_or(0, |ms| ms.min(MAX_DELAY_MS));
+        let percentile = match self.has_batch_bursts {
+            true => BURST_DELAY_PERCENTILE,
+            false => self.delay_percentile,
+        };
+        self.queue_delay_ms =
+            find_peer_percentile(delays_ms, percentile).map_or(0, |ms| ms.min(MAX_DELAY_MS));
         self.delay_ms = self.queue_delay_ms + self.get_latency_ms();
         self.delay_samples = (
             self.delay_samples.0 + self.queue_delay_ms,
@@ -423,7 +432,12 @@ impl Peers {
 
     /// Returns the usual part of an idle channel's transit time that exceeds the least. A radio's jitter is taken to be as long as its latency.
     fn get_spread_ms(&self) -> Ms {
-        self.get_polled_latency_ms().min(MAX_JITTER_MS) + self.batch_interval_ms / 2
+        let max_jitter_ms = if self.has_batch_bursts {
+            0
+        } else {
+            MAX_JITTER_MS
+        };
+        self.get_polled_latency_ms().min(max_jitter_ms) + self.batch_interval_ms / 2
     }
 
     /// Returns half of the least round trip. Collectors leave the wait for a batch out of that.

@@ -255,7 +255,10 @@ impl Collector {
             context.now_ms + context.load.get_uplink_window_ms() + INDEPENDENT_INTERVAL_MS;
     }
 
-    pub fn is_poll_due(&mut self, context: &mut View<impl Reads<Replica> + Writes<Timer>>) -> bool {
+    pub fn is_poll_due(
+        &mut self,
+        context: &mut View<impl Reads<Load> + Reads<Replica> + Writes<Timer>>,
+    ) -> bool {
         let mut is_due = false;
         for (&slot, state) in &mut self.slots {
             is_due |= state.is_polling(context, slot) && context.is_due(state.poll_ms);
@@ -286,7 +289,13 @@ impl Collector {
             // The slow samples have waited for most of a batch interval. The last batch has left no uplink behind.
             let batches = &context.link.radio.batches;
             let ms = (ms - batches.get_interval_ms() * 7 / 10).max(ms / 4);
-            ms + ms / 4 + 2 + batches.get_hold_ms(context.now_ms)
+            // An origin that waits for a later poll loses a whole round trip.
+            let margin_ms = if context.load.has_long_round_trip() {
+                0
+            } else {
+                ms / 4
+            };
+            ms + margin_ms + 2 + batches.get_hold_ms(context.now_ms)
         });
         let mut polls = Vec::new();
         for (&slot, state) in self.slots.iter_mut().rev() {
@@ -405,7 +414,7 @@ impl SlotState {
         self.poll_ms = context.now_ms + context.load.get_uplink_window_ms() / 2;
     }
 
-    /// Congestion spaces the bundles after the first.
+    /// Congestion spaces the bundles after the first, unless the round trips leave no time for that.
     fn is_bundle_due(&self, context: &mut Context) -> bool {
         // No uplink arrives before the radio's next batch.
         let batches = &context.link.radio.batches;
@@ -413,14 +422,20 @@ impl SlotState {
         self.due_ms
             .is_some_and(|due_ms| context.is_due(due_ms - lead_ms))
             && self.bundled_ms.is_none_or(|[bundled_ms, repair_ms]| {
-                context.is_due(bundled_ms + MAX_BUNDLE_INTERVAL_MS)
+                context.load.has_long_round_trip()
+                    || context.is_due(bundled_ms + MAX_BUNDLE_INTERVAL_MS)
                     || context.is_repair_due(repair_ms + get_bundle_interval_ms(context) - lead_ms)
             })
     }
 
-    fn is_polling(&mut self, context: &View<impl Reads<Replica>>, slot: Slot) -> bool {
+    fn is_polling(
+        &mut self,
+        context: &View<impl Reads<Load> + Reads<Replica>>,
+        slot: Slot,
+    ) -> bool {
         if context.now_ms >= self.poll_ms {
-            let is_open = context.get_slot_age_ms(slot) < EXPECTATION_MS;
+            let extension_ms = Ms::from(context.load.has_long_round_trip()) * LONG_EXTENSION_MS;
+            let is_open = context.get_slot_age_ms(slot) < EXPECTATION_MS + extension_ms;
             let ledger = &context.replica.ledger;
             (self.expected).retain(|unit| {
                 is_open && ledger.get_head(*unit).is_some_and(|head| head.slot < slot)
@@ -479,6 +494,12 @@ impl SlotState {
         let first_ms = now_ms + (get_first_bundle_age_ms(context) - age_ms);
         let due_ms = match self.bundled_ms {
             None => first_ms.max(now_ms + POLL_INTERVAL_MS),
+            Some(_)
+                if context.load.has_long_round_trip()
+                    && context.load.get_deadline_age_ms() - age_ms < LONG_PATH_MS =>
+            {
+                now_ms
+            }
             Some([bundled_ms, _]) => (bundled_ms + get_bundle_interval_ms(context)).max(now_ms),
         };
         if self.seen.len() == POPULAR_RECRUIT_COUNT {

@@ -17,6 +17,10 @@ define_context! {
 
 /// Of the channel, for all forwarders.
 const SHARE: f64 = 0.1;
+/// The share and the prices where copies replace most repairs. At this congestion those prices double.
+const LONG_SHARE: f64 = 0.3;
+const LONG_PRICES: [f64; 2] = [0.002, 0.01];
+const DOUBLE_PRICE_CONGESTION: f64 = 3.3;
 const BURST_S: f64 = 0.6;
 /// The price with a full budget on an idle channel and on a scarce one, and with an empty budget.
 const IDLE_PRICE: f64 = 1e-8;
@@ -45,13 +49,21 @@ impl EarlyCopies {
         if context.link.radio.has_sensor() || is_hopeless || context.timing.is_sparse {
             return;
         }
-        let rate = SHARE * context.load.get_bytes_per_s() / context.load.forwarder_set_size;
+        let (share, interval_ms) = match context.load.has_long_round_trip() {
+            // The copies must reach the listeners together, and the transmitter spaces its frames.
+            true => (LONG_SHARE, 1),
+            false => (
+                SHARE,
+                2 * (INDEPENDENT_INTERVAL_MS + context.get_queue_delay_ms()),
+            ),
+        };
+        let rate = share * context.load.get_bytes_per_s() / context.load.forwarder_set_size;
         self.budget.set_rate(rate, rate * BURST_S);
         if !self.budget.has_balance(context.time.now) {
             return;
         }
         let price = self.compute_price(context);
-        let interval_ms = 2 * (INDEPENDENT_INTERVAL_MS + context.get_queue_delay_ms());
+
         let candidates = Vec::from_iter(
             (context.outbox.iter_unconfirmed())
                 .filter(|(item, sent_ms)| compute_value(context, item, *sent_ms) > price)
@@ -66,12 +78,16 @@ impl EarlyCopies {
     }
 
     fn compute_price(&self, context: &Context) -> f64 {
-        let min_price = match context.load.idle_share > 0.0 {
-            true => IDLE_PRICE,
-            false => SCARCE_PRICE,
+        let rate = context.repair_clock.get_rate();
+        let ([min_price, max_price], divisor) = if context.load.has_long_round_trip() {
+            let surcharge = (context.load.congestion / DOUBLE_PRICE_CONGESTION).powi(2);
+            (LONG_PRICES, rate / (1.0 + surcharge))
+        } else if context.load.idle_share > 0.0 {
+            ([IDLE_PRICE, MAX_PRICE], rate.powi(2))
+        } else {
+            ([SCARCE_PRICE, MAX_PRICE], rate.powi(2))
         };
-        min_price * (MAX_PRICE / min_price).powf(1.0 - self.budget.get_fill_fraction())
-            / context.repair_clock.get_rate().powi(2)
+        min_price * (max_price / min_price).powf(1.0 - self.budget.get_fill_fraction()) / divisor
     }
 }
 

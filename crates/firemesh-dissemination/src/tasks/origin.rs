@@ -438,6 +438,15 @@ impl OwnRun {
     fn count_copies(&self, context: &Context) -> u8 {
         match self.sent_count {
             _ if context.peers.frame_loss >= Some(DISTURBED_LOSS) => 1,
+            // A second copy costs more than it saves while a further poll would be in time.
+            _ if context.load.has_long_round_trip() => {
+                let remaining_ms = context.load.get_deadline_age_ms()
+                    - context.get_slot_age_ms(self.bundle.slot());
+                let passed = COPY_REMAINING_MS
+                    .iter()
+                    .filter(|limit_ms| remaining_ms < **limit_ms);
+                1 + passed.count() as u8
+            }
             count => {
                 // Copies replace the rounds of polls that a long latency leaves no time for.
                 let extra_count = u8::from(context.get_scarce_latency_ms() >= LONG_LATENCY_MS);
@@ -463,11 +472,12 @@ impl OwnRun {
                 let is_silent = context.link.radio.get_silence_ms(context.now_ms)
                     > UPLINK_TIMEOUT_MS + context.link.radio.batches.get_interval_ms()
                     || !context.link.radio.has_received() && context.get_uptime_ms() >= JOIN_MS;
-                let factor = if is_silent || context.load.is_slow() {
-                    1
-                } else {
-                    BUSY_BLIND_FACTOR
-                };
+                let factor =
+                    if is_silent || context.load.is_slow() || context.load.has_long_round_trip() {
+                        1
+                    } else {
+                        BUSY_BLIND_FACTOR
+                    };
                 self.sent_ms + context.load.get_blind_interval_ms() * factor
             }
             // While most runs are late, this one is more likely queued than lost.
@@ -515,6 +525,8 @@ impl OwnRun {
                 context.load.get_deadline_age_ms() - context.timing.get_uplink_end_ms()
             }
             true => SPARSE_EXTENSION_MS,
+            // A late run delays one of its fixes, and a lost run all.
+            false if context.load.has_long_round_trip() => LONG_EXTENSION_MS + self.signed_age_ms,
             false => self.signed_age_ms + 3 * context.peers.get_latency_ms(),
         };
         excess_ms >= MAX_UPLINK_EXTENSION_MS || excess_ms >= extension_ms && !may_retry(context)
