@@ -31,6 +31,8 @@ The problem, the options with their numbers, and the choice. These shaped today'
 ### IP radios
 
 - [The deadline on ordinary devices](ordinary-devices.md)
+- [Copies where round trips are long](long-round-trips.md)
+- [Late receivers misaligned the fallback windows](fallback-window-alignment.md)
 - [A standing queue in IP radios](ip-radio-backlog.md)
 - [Blackouts on IP radios](blackouts.md)
 - [The UDP radio's frame overhead](udp-overhead.md)

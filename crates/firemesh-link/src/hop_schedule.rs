@@ -572,6 +572,26 @@ mod tests {
         assert_eq!(schedule.get_epoch(), 1);
     }
 
+    #[test]
+    fn a_lead_moves_every_window_whole_even_across_the_start_of_its_period() {
+        let identity = Authority::new(&[1; 32], 500)
+            .enroll("crew", UnitKind::Crew, &[2; 32])
+            .unwrap();
+        let list_fallback_times_ms = |lead_ms| {
+            let mut schedule = HopSchedule::new(&identity);
+            schedule.start_key_check(0);
+            schedule.set_window_lead_ms(lead_ms);
+            let is_on_fallback_key = |shared_ms: &UnixMs| {
+                schedule.poll(shared_ms - lead_ms, &mut Vec::new());
+                schedule.is_on_fallback_key()
+            };
+            Vec::from_iter((2 * PERIOD_MS..50 * PERIOD_MS).filter(is_on_fallback_key))
+        };
+        for lead_ms in [-120, 200] {
+            assert_eq!(list_fallback_times_ms(lead_ms), list_fallback_times_ms(0));
+        }
+    }
+
     /// Returns the whole fallback windows of a key check, and its duration. `hear_frames` is called
     /// in each millisecond.
     fn run_key_check(start_ms: UnixMs, hear_frames: impl Fn(&mut HopSchedule)) -> (usize, i64) {

@@ -121,10 +121,26 @@ mod tests {
     use super::*;
     use crate::state::store::LiveItem;
     use crate::testing::{ITEM_ID, SLOT, create_context, set_slot_age};
+    use crate::view::NodeState;
 
     /// Returns how often a bundle of `run_count` runs is sent in the 200 ms from `age_ms`, without any receipt.
     fn count_copies(run_count: u16, age_ms: Ms, batch_interval_ms: Ms, queue_delay_ms: Ms) -> u16 {
-        let (mut context, _) = create_context(SLOT);
+        count_copies_in(
+            create_context(SLOT).0,
+            run_count,
+            age_ms,
+            batch_interval_ms,
+            queue_delay_ms,
+        )
+    }
+
+    fn count_copies_in(
+        mut context: NodeState,
+        run_count: u16,
+        age_ms: Ms,
+        batch_interval_ms: Ms,
+        queue_delay_ms: Ms,
+    ) -> u16 {
         let (start_ms, mut early_copies) = (context.now_ms, EarlyCopies::default());
         context.peers.batch_interval_ms = batch_interval_ms;
         (context.repair_clock).set_queue_delay(start_ms, queue_delay_ms, 10);
@@ -154,6 +170,19 @@ mod tests {
         assert_eq!(count_copies(50, 300, 0, 0), 1);
         assert!(count_copies(50, 1700, 0, 0) > 1);
         assert_eq!(count_copies(50, 2100, 0, 0), 1);
+    }
+
+    #[test]
+    fn in_a_large_fleet_with_a_long_round_trip_copies_follow_the_time_left_and_the_congestion() {
+        let count_long_copies = |age_ms, congestion| {
+            let (mut context, _) = create_context(SLOT);
+            (context.load.latency_ms, context.load.congestion) = (60, congestion);
+            assert!(context.load.has_long_round_trip());
+            count_copies_in(context, 50, age_ms, 120, 0)
+        };
+        assert_eq!(count_long_copies(300, 0.0), 1);
+        assert!(count_long_copies(1600, 0.0) >= 3);
+        assert_eq!(count_long_copies(1600, 15.0), 1);
     }
 
     #[test]

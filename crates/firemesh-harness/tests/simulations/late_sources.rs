@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use firemesh_check::report::Phase;
 use firemesh_check::{Clause, Promise, Report};
 use firemesh_harness::sim::SimOptions;
 use firemesh_proto::{Input, Output, Protocol, ProtocolKind};
 use firemesh_types::{KeyId, Monotonic, ProtocolStatus};
 
-use crate::support::{assert_only_known_violations, simulate_with_options};
+use crate::support::{assert_only_known_violations, simulate_text, simulate_with_options};
 
 /// A node whose operator has set `max_delay_ms`.
 struct ConfiguredNode {
@@ -66,4 +67,22 @@ fn a_node_that_allows_for_no_delay_understates_its_maximum_ages() {
     let report = simulate_late_fleet(Some(Duration::ZERO));
     assert_only_known_violations(&report, &[Clause::MaxAgeTooLow]);
     assert!(report.promises[&Promise::Monotonicity].violations > 0);
+}
+
+#[test]
+fn late_sources_cause_no_loss_on_a_clear_channel() {
+    let report = simulate_text(
+        r#"
+        name = "late-sources"
+        duration_s = 30
+        channel = { radio = "ip" }
+        group = [
+            { name = "crews", kind = "crew", count = 24, source_delay_ms = [50, 450], layout = { shape = "disc", center_m = [0, 0], radius_m = 4000 } },
+            { name = "drones", kind = "drone", count = 8, source_delay_ms = [20, 150], layout = { shape = "disc", center_m = [0, 0], radius_m = 1500 } },
+        ]"#,
+    );
+    let phases_ms = report.latency_phases_ms.unwrap();
+    for phase in [Phase::UplinkRepeats, Phase::Repeats, Phase::Pull] {
+        assert_eq!(phases_ms[&phase].percentiles.p99, 0, "phase = {phase:?}");
+    }
 }

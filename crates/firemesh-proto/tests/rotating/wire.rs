@@ -2,7 +2,9 @@
 
 use std::sync::LazyLock;
 
-use firemesh_dissemination::wire::broadcast::{Broadcast, Digest, OVERHEAD_BYTES, ReceiverTags};
+use firemesh_dissemination::wire::broadcast::{
+    BEHIND_MARKER_BYTES, Broadcast, Digest, OVERHEAD_BYTES, ReceiverTags,
+};
 use firemesh_dissemination::wire::item::{Item, NoticeKind, encode_fragments, encode_notice};
 use firemesh_dissemination::wire::parity::{Parity, SYMBOL_BYTES};
 use firemesh_dissemination::wire::poll::Poll;
@@ -265,6 +267,7 @@ proptest! {
         // The transmitter fills frames by these estimates, and a radio refuses a longer frame.
         let estimate = OVERHEAD_BYTES
             + encoded_tags.len()
+            + usize::from(broadcast.is_behind) * BEHIND_MARKER_BYTES
             + broadcast.receipts.len() * RECEIPT_BYTES
             + broadcast.polls.iter().map(Poll::measure_length).sum::<usize>()
             + items.iter().map(|item| item.len() + 2).sum::<usize>()
