@@ -102,6 +102,7 @@ The problem, the options with their numbers, and the choice. These shaped today'
 - [One crate for each mechanism](protocol-crates.md)
 - [The size of time, reconciliation and forks](size-of-the-mechanisms.md)
 - [One node's CPU time and memory under `rotating`](node-cpu.md)
+- [Signature checks, and the tail of `incident-600`](signature-checks-and-the-tail.md)
 - [64 MiB with 5,000 heard units and slow clients](memory-with-5000-units.md)
 
 ### The simulator, the launcher and CI
