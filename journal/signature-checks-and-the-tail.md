@@ -30,7 +30,7 @@ All nodes verify a slot's bundles at once, so a large check waits about 100 ms f
 [pauses](late-nodes-need-more-cpu.md) for six times the wait: up to 250 ms in 0.3.0, and 350 since 0.4.0. The pause falls on exactly the bundles that are late already.
 The `verification` phase has a p99 of 551 to 659 ms, against 136 in `sim`.
 
-These are runs of 30 s on the same kind of machine, seeds 2402 to 2404. The four rows before the last had a host that took 2 to 5%.
+These are runs of 30 s on the same kind of machine, seeds 2402 to 2404. The last four rows had a host that took 1 to 5%.
 
 | Variant | p99 (ms) | p99 of `verification` | Kept |
 | --- | --- | --- | --- |
