@@ -168,6 +168,7 @@ Every review and user test here is model-made.
 - [Costs of the components outside dissemination](component-costs.md)
 - [What colluding insiders do to the deadline](crowds-of-rogues.md)
 - [The outside check of 0.4.0](outside-check-of-0.4.0.md)
+- [The outside check of 0.5.0, and a one-hour soak](outside-check-of-0.5.0.md)
 - [182 cases, load runs and random faults, run from outside](cases-from-outside.md)
 - [Four open bugs in small simulations](late-perimeters-and-slow-verifiers.md)
 - [The full-size runs on several machines](full-size-on-several-machines.md)
