@@ -50,6 +50,7 @@ The cases are scripts outside the repository, with four to seven real nodes.
 | --- | --- | --- |
 | 0.4.0 opened a new state directory without a warning, and dropped its corrected zones and supersessions for good | 5ef26035 | Fixed: it refuses the directory |
 | A node of 0.4.0 among new ones counted those messages as bad signatures, and was then unheard. With a roster of 226 and 56 running, it dropped each digest with a proposal | 5ef26035 | Fixed: it shows `has_unreadable_traffic`. The backhaul's new version was not tried |
+| A node without a receiver deletes the history that 0.4.0 had kept beyond `max_disk_mib`, at its first start: 228 of 403 files stayed under 1 MiB | dda36328 | An upgrade step in the changelog |
 | A power cycle that repairs a lone node's receiver lost its zone or order, or prolonged the zone | 5de8e5b2 | Fixed |
 | That fix, which I had proposed, prolongs a zone by its age if the system clock was ahead and is set during the power cycle | 30653219 | Open, because the inputs are the same. Seen in the protocol's tests only |
 | A withdrawn order stood unflagged if its issuer was switched off, and the key of its successor revoked | 5de8e5b2 | Fixed: a witness disputes it |
