@@ -34,7 +34,7 @@ Each has 15 units and 40% loss. `mutate` reported every mutation of each `faults
 | 2715, 2716, 2718 | `faults`, `combined`, `backhaul`, with 12 KiB of history in memory, so that the audit reads the disk | 01c38155 | Passed |
 | 2717 | `upgrade` from 0.4.0 | 30653219 | Failed by fault C |
 | 2761 to 2764 | `upgrade` from 0.4.0, `messages`, `backhaul`, `faults` | 5ef26035 | Passed |
-FINAL_ROWS
+| 2781 to 2785 | `upgrade` from 0.4.0, `messages`, `backhaul`, `faults`, `combined` | dda36328, the final code | Passed |
 
 | | Fault of the checker | Correction |
 | --- | --- | --- |
@@ -72,7 +72,8 @@ The cases are scripts outside the repository, with four to seven real nodes.
 | 28 seeds from 2720, with 70 s of random messages, partitions, lost disks, wrong times and key changes on seven nodes. All must then agree, and name no undelivering unit | Passed | 3 of 4 failed |
 | 159 of the [182 earlier cases](cases-from-outside.md), at 1510d049 or 5ef26035 | 153 passed. The other six are among those that are wrong | |
 
-The first attempt at the supersessions was invalid, because it misread a command's output.
+One supersession, one cancellation, one power cycle and the refusal by 0.4.0, passed again on the final code.
+The first attempt at the supersessions was invalid, because it misread a command's output. So was one at the refusal, which restarted the wrong executable.
 
 ## False proposals
 
