@@ -282,3 +282,30 @@ These answer question 11. Each seed ran `target/evacuation-600` and then the sam
 | | 2323 | 81,443, a quarter at the emergencies | 38,729 | 2.4 s | 39% |
 
 The viewer had at most 116 late pairs. `sim` of that commit had 0, 1,468, 0, 0 and 10 late pairs on seeds 2331 to 2335, against 0, 0, 2,125, 30 and 0 without the messages, and its slowest emergency took 1.8 s.
+
+Question 13 ran three builds in turn on the same machines, without the messages. In brackets is the most steal of a machine.
+
+| Late pairs | Seed 2323 | 2322 | 2324 |
+| --- | --- | --- | --- |
+| 0.4.0's live path | 18 (1%) | 459 (31%) | 0 (21%) |
+| 78a7a80a | 287 (2%) | 4,015 (41%) | 1,917 (2%) |
+| A build from just before b2a8a17c | 1,940 (4%) | 430 (3%) | 4,491 (31%) |
+
+So the tens of thousands were mostly the machines. **But the agreed set's builds had more late pairs in five of six comparisons**, up to 0.011%, most of them 3 to 15 s after the ten restarts. The cause was not traced.
+On b2a8a17c's live path, seed 2341 then had 11,165 late pairs with the messages and 37 without, and seed 2342 had 2,751 and 3,929. Half of the 11,165 were at the emergencies, when frames waited 250 ms for the air.
+**With messages, four of the seven valid pairs of runs had more late positions**, so that aim is not met. Their slowest emergency took 2.6 s.
+
+## The main job at 0.5.0
+
+These answer question 12: `blackbox incident` at dda36328, each on 8 machines with AVX2 only, all at the same time. **No run passed.** The aim is 0.01% late and no age over 5 s.
+
+| Seed | Late | Of them, within 6 s of the drones' start | Other bursts | Silent units missed | Age: p99, greatest | Airtime | Peak memory | Most steal of a machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2351 | 0.096% | 5% | 54% at 102 to 107 s, 31% at 180 to 185 s | 16 | 2.5 s, 8 s | 82% | 37.3 MiB | 5% |
+| 2352 | 0.048% | 59% | 21% after the partition | 1 | 2.5 s, 26 s | 83% | 38.2 MiB | 7% |
+| 2353, with a power cut from 156 to 166 s | 0.066% | 66% | 22% around the power cut | 11 | 2.5 s, 25 s | 82% | 38.6 MiB | 6% |
+
+Version 0.4.0 had 0.11 to 0.20%. Every other check held, except that `growth` and those of messages check nothing in `incident`.
+The printed examples of missed silent units are all of a unit that the observer showed without a position. In seed 2351 one node lacked such a unit's last update from 187 to at least 195 s, which was not traced.
+
+An earlier run, of seed 2311 on 2ac57492 with the fixes above, had 0.070% late and missed 6 silent units. Its ages of 11 to 26 s were all in the first second with a deadline after the drones' start, the partition and the blackout.
