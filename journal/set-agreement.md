@@ -29,7 +29,8 @@ The figures are late pairs on seeds 2001 to 2003, on which the changes were chos
 | All that was kept, except the next row's change | 40,678; 154,675; 156,832 | 10,187; 20,315; 97,568 |
 | New nodes volunteer no digests | 34,288; 1,424; 27,622 | 28,663; 8,666; 40,496 |
 
-- **Notices** took 10% of the channel in these seconds. Gaps close everywhere at once, and an overloaded mesh does not carry a notice far enough to space the next. They now get one round in eight.
+- **Notices** took 10% of the channel in these seconds. Gaps close everywhere at once, and an overloaded mesh does not carry a notice far enough to space the next. They now wait for the overload to end.
+  The tables had them published in one round of eight. That round never had a forwarder's inventory, so the lasting overload of `ip-terrain-600` stopped the audit. The pause now needs returning units, and leaves 12 rounds in a row of every 64.
 - **A new node reads a standing queue as no congestion**, because it measures delays against each sender's fastest frame. For 4 s its estimate was 0 to 3 while the crews' was 10 to 18. So up to 110 new drones volunteered digests, with 21% of the channel.
 
 Single late pairs of other runs showed two more steps. These rows are shortened `ip-relay-churn-600` and `ip-flap-600`.

@@ -13,6 +13,8 @@ pub struct Convergence {
     /// When the last convergence began.
     pub start_ms: Ms,
     end_ms: Ms,
+    /// When a silent unit last returned, whatever the budget was.
+    pub return_ms: Ms,
     /// The same, without the units that have only joined a complete picture.
     head_pause_end_ms: Ms,
     newcomer_ms: Ms,
@@ -28,6 +30,7 @@ impl Default for Convergence {
     fn default() -> Self {
         Self {
             end_ms: NEVER,
+            return_ms: NEVER,
             head_pause_end_ms: NEVER,
             newcomer_ms: NEVER,
             start_ms: NEVER,
@@ -81,6 +84,7 @@ impl Convergence {
     /// Returns whether this pauses the heads. `is_newcomer` is true for a unit that supersedes no silent
     /// head, and is no sign of others that will.
     pub fn observe_return(&mut self, now: Monotonic, now_ms: Ms, is_newcomer: bool) -> bool {
+        self.return_ms = now_ms;
         let was_paused = self.are_heads_paused(now_ms);
         if !self.is_active(now_ms) {
             self.start_ms = now_ms;

@@ -42,9 +42,12 @@ const IDLE_STEP_MS: Ms = 125;
 const BUSY_STEP_MS: Ms = 333;
 const SCARCE_STEP_MS: Ms = 625;
 const BACKGROUND_STEP_MS: Ms = 1500;
-/// Above this congestion, notices are published in one round of this many. No load stops the audit.
+/// Above this congestion, notices wait until no unit has returned for this long.
 const OVERLOAD_CONGESTION: f64 = 2.0;
-const OVERLOAD_ROUND_COUNT: u64 = 8;
+const OVERLOAD_RETURN_MS: Ms = 5000;
+/// Units can keep returning, so the first rounds of each period have no pause. They have an inventory, and time for its answers.
+const OVERLOAD_ROUND_COUNT: u64 = 64;
+const OPEN_ROUND_COUNT: u64 = 12;
 /// How often a notice that no neighbour lists is published. The audit finds its subject again.
 const MAX_PUBLICATION_COUNT: u8 = 4;
 
@@ -253,12 +256,13 @@ pub fn is_airtime_idle(context: &Context) -> bool {
 }
 
 /// In a blackout or at a start no notice would delay the others. In a heal, positions go first. So they do in a
-/// large fleet's overload, in which notices cross too few hops to space each other.
+/// large fleet's overload while units return, in which notices cross too few hops to space each other.
 pub fn is_paused(context: &Context) -> bool {
     context.now_ms - context.peers.heard_ms >= ROUND_MS
         || context.load.is_fleet_large()
             && context.load.get_peak_congestion() > OVERLOAD_CONGESTION
-            && !context.get_round().is_multiple_of(OVERLOAD_ROUND_COUNT)
+            && context.now_ms - context.convergence.return_ms < OVERLOAD_RETURN_MS
+            && context.get_round() % OVERLOAD_ROUND_COUNT >= OPEN_ROUND_COUNT
         || context.now_ms - context.joined_ms < JOIN_MS
         || context.convergence.is_active(context.now_ms)
             && (context.load.is_scarce() || context.is_congested())
@@ -303,5 +307,37 @@ fn forward_notice(context: &mut Context, item: &Received, slot: Slot) {
             .set_relay(item.id, is_evidence.then(Default::default));
     } else if item.sender.is_none() || context.selector.is_on_duty(slot) {
         context.push_item(item.id, item.sender.is_none());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_dissemination::testing::{SLOT, create_context, set_slot_age};
+
+    use super::*;
+
+    /// Returns the rounds without a pause in one period of a lasting overload.
+    fn list_open_rounds(are_units_returning: bool) -> Vec<u64> {
+        let mut context = create_context(SLOT).0;
+        for slot in 0..8 {
+            (context.load).update_signing_interval(slot, 0, 200.0, Vec::new(), false);
+        }
+        let find_open_round = |index| {
+            set_slot_age(&mut context, index * ROUND_MS);
+            context.peers.heard_ms = context.now_ms;
+            if are_units_returning {
+                context.convergence.return_ms = context.now_ms;
+            }
+            (!is_paused(&context.narrow())).then(|| context.get_round() % OVERLOAD_ROUND_COUNT)
+        };
+        (0..OVERLOAD_ROUND_COUNT as Ms)
+            .filter_map(find_open_round)
+            .collect()
+    }
+
+    #[test]
+    fn a_lasting_overload_leaves_time_for_an_inventory_and_its_answers() {
+        assert_eq!(list_open_rounds(false).len(), 64);
+        assert_eq!(list_open_rounds(true), Vec::from_iter(0..12));
     }
 }
