@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
-use std::{iter, mem, thread};
+use std::{iter, mem};
 
 use serde::{Deserialize, Serialize};
 
 use crate::alerts::{Alert, AlertChange, AlertEvaluator, AlertTransition};
+use crate::essential_thread::spawn_essential_thread;
 use crate::storage::{Archive, LostEntries, is_message_line, visit_log_lines};
 use crate::warning::ThrottledWarning;
 
@@ -63,8 +64,7 @@ pub(crate) fn start_alert_log(alerts: &AlertEvaluator, archive: Arc<Archive>) ->
             }
         }
     };
-    let builder = thread::Builder::new().name("alert-log".to_owned());
-    builder.spawn(append_lines).map(drop)
+    spawn_essential_thread("alert-log", append_lines)
 }
 
 /// Returns the transitions that `is_selected` accepts, oldest first, and the count of unreadable lines.

@@ -7,6 +7,7 @@ use std::{fs, io, thread};
 use firemesh_types::DeviceHealth;
 
 use crate::clock::read_monotonic_clock;
+use crate::essential_thread::spawn_essential_thread;
 use crate::handle::{Command, NodeHandle};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -30,9 +31,7 @@ pub(crate) fn start_health_reports(
             thread::sleep(POLL_INTERVAL);
         }
     };
-    (thread::Builder::new().name("health".into()))
-        .spawn(report_health)
-        .map(drop)
+    spawn_essential_thread("health", report_health)
 }
 
 /// Returns the mean charge of the host's batteries, from a directory of Linux's power_supply class.

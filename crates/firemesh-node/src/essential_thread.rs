@@ -1,10 +1,11 @@
-//! Threads that the protocol waits for.
+//! Threads that the node cannot run without.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{io, process, thread};
 
 /// A panic in `work` aborts the process, so that a service manager restarts the node. Otherwise
-/// the node would look alive and wait for a reply for ever.
+/// the node would look alive, with the last status of that thread, and wait for a reply for ever.
+#[expect(clippy::disallowed_methods, reason = "this is the replacement")]
 pub(crate) fn spawn_essential_thread(
     name: &str,
     work: impl FnOnce() + Send + 'static,

@@ -1,10 +1,10 @@
 //! Runs the filling of the history on a thread of its own, beside the backhaul.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use firemesh_backhaul::BackhaulSender;
 use firemesh_log::Certificate;
@@ -13,6 +13,7 @@ use firemesh_types::{BackhaulRequest, ConnectionId, KeyId, MessageLane, UnitKind
 
 use crate::clock::read_monotonic_clock;
 use crate::config::NodeConfig;
+use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
 use crate::history::fill::{Filler, MAX_FRAME_BYTES, MAX_WINDOW, NodeView};
 
@@ -44,8 +45,9 @@ pub(crate) struct FillLink {
 impl FillLink {
     pub fn start(filler: Filler, handle: NodeHandle, sender: BackhaulSender) -> io::Result<Self> {
         let (events, receiver) = mpsc::channel();
-        let builder = thread::Builder::new().name("history-fill".into());
-        builder.spawn(move || run_filler(filler, &receiver, &handle, &sender))?;
+        spawn_essential_thread("history-fill", move || {
+            run_filler(filler, &receiver, &handle, &sender)
+        })?;
         Ok(Self {
             events,
             frame_counters: HashMap::new(),

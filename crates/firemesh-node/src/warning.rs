@@ -7,8 +7,9 @@ use std::io::{self, Write};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::thread;
 use std::time::{Duration, Instant};
+
+use crate::essential_thread::spawn_essential_thread;
 
 const REPEAT_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_QUEUED_LINE_COUNT: usize = 256;
@@ -23,9 +24,8 @@ enum Request {
 static DROPPED_LINE_COUNT: AtomicUsize = AtomicUsize::new(0);
 static QUEUE: LazyLock<SyncSender<Request>> = LazyLock::new(|| {
     let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_LINE_COUNT);
-    let builder = thread::Builder::new().name("stderr".into());
     // Without the thread the queue is closed, and the node runs on without messages.
-    let _ = builder.spawn(|| write_lines(receiver));
+    let _ = spawn_essential_thread("stderr", || write_lines(receiver));
     sender
 });
 
@@ -91,7 +91,7 @@ mod tests {
         // A thread that is stuck in a write holds this lock.
         let _lock = io::stderr().lock();
         let (sender, receiver) = mpsc::channel();
-        thread::spawn(move || {
+        std::thread::spawn(move || {
             print_warning("this line is part of a test");
             sender.send(())
         });

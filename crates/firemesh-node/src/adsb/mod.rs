@@ -13,6 +13,7 @@ use serde::Deserialize;
 
 use self::reporter::{Reporter, Situation};
 use crate::clock::read_monotonic_clock;
+use crate::essential_thread::spawn_essential_thread;
 use crate::handle::{Command, NodeHandle};
 use crate::link::{Link, LinkAddress, LinkOptions, read_lines};
 use crate::shared::NodeState;
@@ -46,7 +47,7 @@ pub(crate) fn start_receiver(config: &AdsbConfig, handle: &NodeHandle) -> io::Re
         .update_state(|state| (state.adsb.ignored_addresses).clone_from(&config.ignored_addresses));
     if config.report_to_mesh {
         let node = handle.clone();
-        (thread::Builder::new().name("adsb-reports".into())).spawn(move || report_tracks(&node))?;
+        spawn_essential_thread("adsb-reports", move || report_tracks(&node))?;
     }
     let Some(address) = &config.link else {
         return Ok(());

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::thread;
 use std::time::Duration;
 
 use anyhow::Context as _;
@@ -20,6 +19,7 @@ use tokio::runtime::Runtime;
 
 use super::connections::{Connection, ConnectionTable};
 use super::send_queue::SendQueue;
+use crate::essential_thread::spawn_essential_thread;
 use crate::tcp_listener::bind_tcp_listener;
 
 /// Also ends an idle keep-alive connection.
@@ -60,7 +60,7 @@ impl Server {
 
     pub fn start(self) -> anyhow::Result<()> {
         let serve = move || (self.runtime).block_on(accept_connections(self.listener, self.router));
-        thread::Builder::new().name("api".to_owned()).spawn(serve)?;
+        spawn_essential_thread("api", serve)?;
         Ok(())
     }
 }

@@ -19,6 +19,8 @@ use serde::Deserialize;
 use serial2::SerialPort;
 use socket2::{SockRef, TcpKeepalive};
 
+use crate::essential_thread::spawn_essential_thread;
+
 pub use health::LinkHealth;
 pub(crate) use health::SILENCE_TIMEOUT;
 pub(crate) use lines::{MAX_LINE_BYTES, read_lines};
@@ -156,7 +158,7 @@ impl Link {
         // Nothing can be sent on `udpin` before something arrives.
         let expects_data =
             options.silence_timeout.is_some() || matches!(link.address, LinkAddress::UdpIn(_));
-        thread::Builder::new().name("link".into()).spawn(move || {
+        spawn_essential_thread("link", move || {
             let mut source_port = None;
             loop {
                 let started_at = Instant::now();

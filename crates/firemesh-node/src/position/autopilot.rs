@@ -15,6 +15,7 @@ use firemesh_interop::mavlink::{
 use super::sink::EpochSink;
 use super::{OwnPosition, SOURCE_SILENCE_TIMEOUT, lock_mutex};
 use crate::clock::read_monotonic_clock;
+use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
 use crate::link::{Link, LinkAddress, LinkOptions, LinkReader};
 
@@ -77,14 +78,12 @@ impl Autopilot {
             state,
         };
         let sender = autopilot.clone();
-        thread::Builder::new()
-            .name("heartbeat".into())
-            .spawn(move || {
-                loop {
-                    thread::sleep(HEARTBEAT_INTERVAL);
-                    sender.send_heartbeat_and_requests();
-                }
-            })?;
+        spawn_essential_thread("heartbeat", move || {
+            loop {
+                thread::sleep(HEARTBEAT_INTERVAL);
+                sender.send_heartbeat_and_requests();
+            }
+        })?;
         Ok(autopilot)
     }
 

@@ -1,10 +1,11 @@
 //! Remembers across a restart that the receiver is not on WGS 84, which it may say only every 30 s.
 
 use std::fs::{self, File};
+use std::io;
 use std::path::Path;
 use std::sync::mpsc;
-use std::{io, thread};
 
+use crate::essential_thread::spawn_essential_thread;
 use crate::storage::ignore_not_found;
 use crate::warning::ThrottledWarning;
 
@@ -22,7 +23,7 @@ impl DatumFlag {
         let is_set = state_directory.join(FILE_NAME).exists();
         let directory = state_directory.to_owned();
         let (sender, receiver) = mpsc::channel();
-        thread::Builder::new().name("datum".into()).spawn(move || {
+        spawn_essential_thread("datum", move || {
             let mut warning = ThrottledWarning::default();
             while let Ok(is_set) = receiver.recv() {
                 let is_set = receiver.try_iter().last().unwrap_or(is_set);

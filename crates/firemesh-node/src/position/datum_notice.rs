@@ -1,11 +1,10 @@
 //! Tells command which positions were taken for WGS 84 before the receiver declared another datum.
 //! Signed positions cannot be changed, and the text enters the history beside them.
 
-use std::thread;
-
 use firemesh_interop::time::format_time;
 use firemesh_types::{MessageBody, UnixMs};
 
+use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
 use crate::warning::ThrottledWarning;
 
@@ -39,13 +38,11 @@ impl DatumNotice {
             ThrottledWarning::default().print(format_args!("cannot report the datum: {cause}"));
         };
         // The reply waits for the disk, which must not delay the positions.
-        let sender = thread::Builder::new()
-            .name("datum-notice".into())
-            .spawn(move || {
-                if let Err(refusal) = node.send_messages(vec![MessageBody::Text { text }]) {
-                    print_failure(&refusal);
-                }
-            });
+        let sender = spawn_essential_thread("datum-notice", move || {
+            if let Err(refusal) = node.send_messages(vec![MessageBody::Text { text }]) {
+                print_failure(&refusal);
+            }
+        });
         if let Err(error) = sender {
             print_failure(&error);
         }

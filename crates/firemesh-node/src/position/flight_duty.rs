@@ -8,6 +8,7 @@ use firemesh_interop::mavlink::FlightPhase;
 use firemesh_types::{DutyState, MessageBody, MessageRefusal, UnitId};
 
 use super::Autopilot;
+use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
 use crate::warning::ThrottledWarning;
 
@@ -49,9 +50,7 @@ pub(crate) fn start_duty_updates(autopilot: Autopilot, node: NodeHandle) -> io::
             handled_phase = Some(phase);
         }
     };
-    (thread::Builder::new().name("flight-duty".into()))
-        .spawn(update_duty)
-        .map(drop)
+    spawn_essential_thread("flight-duty", update_duty)
 }
 
 /// An armed vehicle is on duty whatever a person has set. On the ground, the person decides.

@@ -14,6 +14,7 @@ use firemesh_types::UnitId;
 
 use super::OpenedState;
 use super::disk::Disk;
+use crate::essential_thread::spawn_essential_thread;
 use crate::warning::print_warning;
 
 /// Each unit's id in 16 bits, little-endian.
@@ -51,8 +52,7 @@ impl OpenedState {
                 "cannot store {RETIRED_UNITS_FILE_NAME}: {error}"
             ));
             let disk = Arc::downgrade(disk);
-            let builder = thread::Builder::new().name("retired-units".into());
-            builder.spawn(move || retry_store(&disk, &bytes))?;
+            spawn_essential_thread("retired-units", move || retry_store(&disk, &bytes))?;
         }
         Ok(units)
     }

@@ -277,5 +277,6 @@ fn verify_in_background(bundles: Vec<Bundle>) -> io::Result<Vec<bool>> {
         Vec::from_iter(job.run().iter().map(Result::is_ok))
     };
     let verifier = thread::Builder::new().name("fill-verify".into());
+    #[expect(clippy::disallowed_methods, reason = "the caller joins it")]
     (verifier.spawn(verify)?.join()).map_err(|_| io::Error::other("the verifier has panicked"))
 }

@@ -2,16 +2,17 @@
 //! so that a client costs a few bytes for each alert.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use firemesh_interop::cot::{AlarmType, CotAlert};
 use firemesh_types::{Fix, GnssFix, UnitId};
 
 use crate::alerts::{Alert, AlertEvaluator, AlertKind, AlertReport, IncompleteReason};
 use crate::api::to_variant_name;
+use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
 
 /// Requests within this time of a build share its list.
@@ -97,7 +98,7 @@ impl AlertListBuilder {
                 let _ = reply.send(Arc::clone(&list));
             }
         };
-        (thread::Builder::new().name("cot-alerts".into())).spawn(answer_requests)?;
+        spawn_essential_thread("cot-alerts", answer_requests)?;
         Ok(AlertListClient(sender))
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
-use std::{io, iter, thread};
+use std::{io, iter};
 
 use firemesh_types::{Fix, UnitId};
 
@@ -11,6 +11,7 @@ use super::alert_list::{AlertList, SharedAlert, convert_alert, convert_gap, loca
 use super::source::EventSource;
 use crate::alert_log::read_uncleared_alerts;
 use crate::alerts::{Alert, IncompleteReason};
+use crate::essential_thread::spawn_essential_thread;
 use crate::output::read_output_time_ms;
 use crate::warning::ThrottledWarning;
 
@@ -53,16 +54,14 @@ impl AlertStream {
         let (sender, receiver) = mpsc::channel();
         if let Some(directory) = source.alerts.get_log_directory() {
             // A hung disk must not delay the positions.
-            thread::Builder::new()
-                .name("cot-log".into())
-                .spawn(move || {
-                    let alerts = read_uncleared_alerts(&directory, CANCELLATION_DURATION_MS)
-                        .inspect_err(|error| {
-                            ThrottledWarning::default()
-                                .print(format_args!("cannot read the alert log: {error}"));
-                        });
-                    sender.send(alerts.unwrap_or_default())
-                })?;
+            spawn_essential_thread("cot-log", move || {
+                let alerts = read_uncleared_alerts(&directory, CANCELLATION_DURATION_MS)
+                    .inspect_err(|error| {
+                        ThrottledWarning::default()
+                            .print(format_args!("cannot read the alert log: {error}"));
+                    });
+                let _ = sender.send(alerts.unwrap_or_default());
+            })?;
         }
         Ok(Self {
             earlier_alert_receiver: Some(receiver),

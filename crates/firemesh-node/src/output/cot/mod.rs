@@ -40,6 +40,7 @@ use crate::adsb::list_shown_tracks;
 use crate::alerts::{AlertEvaluator, AlertKind, find_stand_down};
 use crate::api::to_variant_name;
 use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
+use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
 use crate::link::{LinkHealth, check_route_avoids_radio};
 use crate::messages::MessageBoard;
@@ -170,19 +171,18 @@ pub(super) fn start_output(
         };
         let (events, alerts) = (events.clone(), AlertStream::resume_from_log(&events)?);
         let shapes = PerimeterStream::resume_from_file(&events);
-        thread::Builder::new()
-            .name("cot-udp".into())
-            .spawn(move || {
-                send_datagrams(
-                    socket,
-                    interface.as_deref(),
-                    avoided_interface.as_deref(),
-                    destination,
-                    &events,
-                    alerts,
-                    shapes,
-                )
-            })?;
+        spawn_essential_thread("cot-udp", move || {
+            send_datagrams(
+                socket,
+                interface.as_deref(),
+                avoided_interface.as_deref(),
+                destination,
+                &events,
+                alerts,
+                shapes,
+            )
+            .expect("only the thread of the alert list can fail, which ends the process")
+        })?;
     }
     if let Some(server) = &config.tak_server {
         tak_server::start_client(server, events.clone(), radio_interface)?;
@@ -190,9 +190,9 @@ pub(super) fn start_output(
     if let Some(address) = config.tcp_listen {
         let listener =
             bind_tcp_listener(address).with_context(|| format!("cannot listen on {address}"))?;
-        thread::Builder::new()
-            .name("cot-accept".into())
-            .spawn(move || accept_clients(&listener, &Arc::new(events)))?;
+        spawn_essential_thread("cot-accept", move || {
+            accept_clients(&listener, &Arc::new(events))
+        })?;
     }
     Ok(())
 }
@@ -345,6 +345,7 @@ fn accept_clients(listener: &TcpListener, events: &Arc<EventSource>) {
             continue;
         }
         let events = Arc::clone(events);
+        #[expect(clippy::disallowed_methods, reason = "a panic ends only this client")]
         let result = stream.and_then(|stream| {
             thread::Builder::new()
                 .name("cot-client".into())

@@ -1,11 +1,12 @@
 //! When one CoT destination is due the perimeter.
 
 use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use super::source::EventSource;
+use crate::essential_thread::spawn_essential_thread;
 use crate::output::read_output_time_ms;
 use crate::warning::ThrottledWarning;
 
@@ -70,10 +71,7 @@ impl PerimeterStream {
             ));
         };
         let store = move || extend_file(&path, shape_count as u64).unwrap_or_else(warn);
-        if let Err(error) = thread::Builder::new()
-            .name("cot-shapes".into())
-            .spawn(store)
-        {
+        if let Err(error) = spawn_essential_thread("cot-shapes", store) {
             warn(error);
         }
     }

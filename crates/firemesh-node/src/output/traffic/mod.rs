@@ -23,6 +23,7 @@ use super::{Track, copy_tracks};
 use crate::adsb::list_tracks;
 use crate::alerts::{AlertEvaluator, find_stand_down};
 use crate::clock::read_monotonic_clock;
+use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
 use crate::link::LinkAddress;
 use crate::position::{
@@ -139,47 +140,43 @@ pub(super) fn start_output(
         outages: OutageAnnouncer::default(),
         zones: ZoneAnnouncer::default(),
     };
-    thread::Builder::new()
-        .name("traffic".into())
-        .spawn(move || {
-            for round in 0.. {
-                let own_fix = sender.get_own_fix();
-                let mut drones = copy_other_drones(&sender.handle);
-                drones
-                    .iter_mut()
-                    .for_each(|track| sender.fill_velocity(track));
-                if let Some(own) = own_fix.filter(|_| sender.autopilot.is_on_ground()) {
-                    drones.retain(|track| {
-                        !(track.entry.report.fix)
-                            .is_some_and(|fix| is_parked_beside(&fix, &own.fix))
-                    });
-                }
-                let mut conflicts = sender.list_reported_conflicts(own_fix, &thresholds);
-                if round % WARNING_PERIOD == 0 {
-                    (sender.send_reported_warning(conflicts.first(), own_fix))
-                        .or_else(|| sender.send_warning(&drones, own_fix, &thresholds));
-                }
-                conflicts.retain(|conflict| {
-                    !conflict.is_known_to_autopilot && conflict.aged_fix.age_ms <= MAX_AGE_MS
+    spawn_essential_thread("traffic", move || {
+        for round in 0.. {
+            let own_fix = sender.get_own_fix();
+            let mut drones = copy_other_drones(&sender.handle);
+            drones
+                .iter_mut()
+                .for_each(|track| sender.fill_velocity(track));
+            if let Some(own) = own_fix.filter(|_| sender.autopilot.is_on_ground()) {
+                drones.retain(|track| {
+                    !(track.entry.report.fix).is_some_and(|fix| is_parked_beside(&fix, &own.fix))
                 });
-                // Unauthenticated tracks leave half of the reports to the mesh's.
-                conflicts.truncate(usize::from(vehicle_count).div_ceil(2));
-                let unit_count = usize::from(vehicle_count) - conflicts.len();
-                sender.announce_outage(&alerts);
-                sender.announce_zone(own_fix, &thresholds);
-                let threat_indexes =
-                    select_threats(&drones, own_fix, &thresholds, unit_count, round);
-                // Even pacing keeps a serial link's and the autopilot's queues short.
-                for rank in 0..usize::from(vehicle_count) {
-                    if let Some(conflict) = conflicts.get(rank) {
-                        sender.send_vehicle(&conflict.profile, conflict.aged_fix, own_fix);
-                    } else if let Some(&unit_index) = threat_indexes.get(rank - conflicts.len()) {
-                        sender.send_report(unit_index, own_fix);
-                    }
-                    thread::sleep(REPORT_INTERVAL / u32::from(vehicle_count));
-                }
             }
-        })?;
+            let mut conflicts = sender.list_reported_conflicts(own_fix, &thresholds);
+            if round % WARNING_PERIOD == 0 {
+                (sender.send_reported_warning(conflicts.first(), own_fix))
+                    .or_else(|| sender.send_warning(&drones, own_fix, &thresholds));
+            }
+            conflicts.retain(|conflict| {
+                !conflict.is_known_to_autopilot && conflict.aged_fix.age_ms <= MAX_AGE_MS
+            });
+            // Unauthenticated tracks leave half of the reports to the mesh's.
+            conflicts.truncate(usize::from(vehicle_count).div_ceil(2));
+            let unit_count = usize::from(vehicle_count) - conflicts.len();
+            sender.announce_outage(&alerts);
+            sender.announce_zone(own_fix, &thresholds);
+            let threat_indexes = select_threats(&drones, own_fix, &thresholds, unit_count, round);
+            // Even pacing keeps a serial link's and the autopilot's queues short.
+            for rank in 0..usize::from(vehicle_count) {
+                if let Some(conflict) = conflicts.get(rank) {
+                    sender.send_vehicle(&conflict.profile, conflict.aged_fix, own_fix);
+                } else if let Some(&unit_index) = threat_indexes.get(rank - conflicts.len()) {
+                    sender.send_report(unit_index, own_fix);
+                }
+                thread::sleep(REPORT_INTERVAL / u32::from(vehicle_count));
+            }
+        }
+    })?;
     Ok(())
 }
 

@@ -11,6 +11,7 @@ use anyhow::{Context, bail, ensure};
 
 use super::UdpConfig;
 use super::interface::{Interface, InterfaceState, list_interfaces};
+use crate::essential_thread::spawn_essential_thread;
 use crate::udp_socket::create_udp_socket;
 
 const INSPECTION_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,23 +44,21 @@ impl NetworkMonitor {
     /// The thread ends with the receiver.
     pub fn start_inspections(mut self) -> io::Result<Receiver<NetworkState>> {
         let (sender, receiver) = mpsc::sync_channel(1);
-        thread::Builder::new()
-            .name("radio-network".into())
-            .spawn(move || {
-                let mut interface = None;
-                loop {
-                    thread::sleep(INSPECTION_INTERVAL);
-                    let state = self.inspect_network().unwrap_or_else(|error| NetworkState {
-                        interface,
-                        problem: Some(format!("{error:#}")),
-                        expects_echo: false,
-                    });
-                    interface = state.interface.clone();
-                    if sender.send(state).is_err() {
-                        return;
-                    }
+        spawn_essential_thread("radio-network", move || {
+            let mut interface = None;
+            loop {
+                thread::sleep(INSPECTION_INTERVAL);
+                let state = self.inspect_network().unwrap_or_else(|error| NetworkState {
+                    interface,
+                    problem: Some(format!("{error:#}")),
+                    expects_echo: false,
+                });
+                interface = state.interface.clone();
+                if sender.send(state).is_err() {
+                    return;
                 }
-            })?;
+            }
+        })?;
         Ok(receiver)
     }
 

@@ -28,6 +28,7 @@ use super::perimeter::PerimeterStream;
 use super::source::EventSource;
 use super::zones::ZoneStream;
 use super::{MAX_REPLY_COUNT, SEND_BUFFER_BYTES};
+use crate::essential_thread::spawn_essential_thread;
 use crate::link::{LinkHealth, connect_tcp};
 use crate::output::read_output_time_ms;
 use crate::setting::{SettingError, ensure_setting};
@@ -143,8 +144,7 @@ pub(super) fn start_client(
             delay = (2 * delay).min(RECONNECT_DELAYS[1]);
         }
     };
-    let builder = thread::Builder::new().name("tak-server".into());
-    builder.spawn(reconnect_forever).map(drop)
+    spawn_essential_thread("tak-server", reconnect_forever)
 }
 
 struct Client {
