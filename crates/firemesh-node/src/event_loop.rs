@@ -260,6 +260,19 @@ impl EventLoop {
                 _ = self.submitted_files.try_send((file, reply))
             }
             Command::SendMessages { bodies, reply } => self.send_messages(&bodies, reply),
+            Command::SignMessages {
+                bodies,
+                reply,
+                on_store,
+            } => {
+                let result = self.sign_messages(&bodies);
+                if result.is_ok() {
+                    self.await_message_store(on_store.0);
+                    self.dispatch_outputs();
+                }
+                let _ = reply.try_send(result);
+            }
+            Command::Synchronize { reply } => _ = reply.try_send(()),
             Command::SendTransient(body) => self.handle_input(Input::Messages(&[body])),
             Command::ExportLinkModel { reply } => {
                 _ = reply.try_send(self.protocol.export_link_model())
@@ -276,20 +289,31 @@ impl EventLoop {
         bodies: &[MessageBody],
         reply: SyncSender<Result<Vec<MessageId>, MessageRefusal>>,
     ) {
+        match self.sign_messages(bodies) {
+            Ok(ids) => self.await_message_store(move |result| {
+                let _ = reply.try_send(result.map(|()| ids));
+            }),
+            refusal => _ = reply.try_send(refusal),
+        }
+    }
+
+    fn sign_messages(&mut self, bodies: &[MessageBody]) -> Result<Vec<MessageId>, MessageRefusal> {
         self.handle_input(Input::Messages(bodies));
         let is_reply = |output: &mut Output| matches!(output, Output::MessageReply(_));
         match self.outputs.extract_if(.., is_reply).last() {
-            Some(Output::MessageReply(Ok(ids))) => {
-                let deadline = read_monotonic_clock() + STORE_TIMEOUT;
-                (self.disk_queue).await_next_store(StateFile::Messages, deadline, move |result| {
-                    let result =
-                        result.map_err(|error| MessageRefusal::NotSaved(error.to_string()));
-                    let _ = reply.try_send(result.map(|()| ids));
-                });
-            }
-            Some(Output::MessageReply(refusal)) => _ = reply.try_send(refusal),
-            _ => _ = reply.try_send(Err(MessageRefusal::Unavailable)),
+            Some(Output::MessageReply(result)) => result,
+            _ => Err(MessageRefusal::Unavailable),
         }
+    }
+
+    fn await_message_store(
+        &mut self,
+        notify: impl FnOnce(Result<(), MessageRefusal>) + Send + 'static,
+    ) {
+        let deadline = read_monotonic_clock() + STORE_TIMEOUT;
+        (self.disk_queue).await_next_store(StateFile::Messages, deadline, move |result| {
+            notify(result.map_err(|error| MessageRefusal::NotSaved(error.to_string())));
+        });
     }
 
     fn handle_submission(&mut self, records: &[Record], reply: SubmitReply) {

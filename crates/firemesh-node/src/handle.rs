@@ -1,5 +1,6 @@
 //! How the API, the position inputs and the outputs reach the protocol thread.
 
+use std::fmt;
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, PoisonError, RwLock};
 
@@ -31,6 +32,16 @@ pub enum Command {
         bodies: Vec<MessageBody>,
         reply: SyncSender<Result<Vec<MessageId>, MessageRefusal>>,
     },
+    /// As `SendMessages`, but the reply comes once the node's state shows them.
+    SignMessages {
+        bodies: Vec<MessageBody>,
+        reply: SyncSender<Result<Vec<MessageId>, MessageRefusal>>,
+        on_store: StoreCallback,
+    },
+    /// The reply comes once the node's state shows what the disk held at the start.
+    Synchronize {
+        reply: SyncSender<()>,
+    },
     /// Signs and spreads a message that is not stored. Nobody learns of a refusal.
     SendTransient(MessageBody),
     ExportRecords {
@@ -43,6 +54,15 @@ pub enum Command {
         key: KeyId,
         reply: SyncSender<Option<Vec<u8>>>,
     },
+}
+
+/// Takes the outcome of the store of signed messages. It runs on the protocol thread, so it must not block.
+pub struct StoreCallback(pub Box<dyn FnOnce(Result<(), MessageRefusal>) + Send>);
+
+impl fmt::Debug for StoreCallback {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("StoreCallback")
+    }
 }
 
 #[derive(Clone)]
@@ -81,6 +101,29 @@ impl NodeHandle {
         let (reply, receiver) = mpsc::sync_channel(1);
         self.send_command(Command::SendMessages { bodies, reply });
         (receiver.recv()).unwrap_or(Err(MessageRefusal::Unavailable))
+    }
+
+    /// Blocks until the node's state shows the signed `bodies`, and so waits for no disk. After a
+    /// refusal, `on_store` is dropped without a call.
+    pub fn sign_messages(
+        &self,
+        bodies: Vec<MessageBody>,
+        on_store: impl FnOnce(Result<(), MessageRefusal>) + Send + 'static,
+    ) -> Result<Vec<MessageId>, MessageRefusal> {
+        let (reply, receiver) = mpsc::sync_channel(1);
+        self.send_command(Command::SignMessages {
+            bodies,
+            reply,
+            on_store: StoreCallback(Box::new(on_store)),
+        });
+        (receiver.recv()).unwrap_or(Err(MessageRefusal::Unavailable))
+    }
+
+    /// Blocks until the protocol thread has answered [`Command::Synchronize`].
+    pub fn wait_for_protocol(&self) {
+        let (reply, receiver) = mpsc::sync_channel(1);
+        self.send_command(Command::Synchronize { reply });
+        let _ = receiver.recv();
     }
 
     pub fn send_command(&self, command: Command) {

@@ -73,6 +73,13 @@ impl LinkHealth {
         (state.is_connected, state.failure) = (Some(problem.is_none()), problem);
     }
 
+    /// For a problem that only a change of the configuration ends.
+    pub fn from_lasting_problem(problem: String) -> Self {
+        let health = Self::default();
+        health.lock_state().failure = Some(problem);
+        health
+    }
+
     pub fn is_connected(&self) -> Option<bool> {
         self.lock_state().is_connected
     }
