@@ -7,6 +7,7 @@ mod convergence;
 mod durability;
 mod forks;
 mod mesh;
+mod message_model;
 mod messages;
 mod radio;
 mod random_operations;

@@ -9,9 +9,9 @@ use firemesh_log::{
 };
 use firemesh_proto::{Boot, Input, Output, Protocol, RotatingNode, StateFile, StoredState};
 use firemesh_types::{
-    FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey, LinkId, MessageBody, MessageId,
-    MessageRefusal, Monotonic, PictureEntry, ProtocolStatus, RadioProfile, UnitId, UnitKind,
-    UnitRole, UnixMs,
+    BackhaulRequest, ConnectionId, FeedEvent, FrameType, GnssEpoch, GnssFix, HopKey, LinkId,
+    MessageBody, MessageId, MessageRefusal, Monotonic, PictureEntry, ProtocolStatus, RadioProfile,
+    UnitId, UnitKind, UnitRole, UnixMs,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -78,6 +78,8 @@ pub struct Node {
     pub stored_picture: Vec<PictureEntry>,
     /// The events of the current boot.
     pub feed: Vec<FeedEvent>,
+    /// What the node has asked of its backhaul, until a test takes it.
+    pub backhaul_requests: Vec<(ConnectionId, BackhaulRequest)>,
     protocol: Option<RotatingNode>,
     stores: VecDeque<(u64, StateFile, Vec<u8>)>,
     outputs: Vec<Output>,
@@ -95,9 +97,19 @@ impl Mesh {
 
     /// `seed` selects the frames that are lost.
     pub fn start_units(kinds: &[UnitKind], radio_kind: RadioKind, seed: u8) -> Self {
+        let (mut mesh, unit_count) = (Self::create_empty(radio_kind, seed), kinds.len());
+        mesh.enroll_kinds(kinds, COMMAND_INDEX + 1);
+        (0..unit_count).for_each(|index| mesh.start_node(index));
+        mesh.run_for(8);
+        let is_complete =
+            |node: &Node| (0..unit_count).all(|index| node.get_entry(index).is_some());
+        assert!(mesh.nodes.iter().all(is_complete));
+        mesh
+    }
+
+    pub fn create_empty(radio_kind: RadioKind, seed: u8) -> Self {
         enable_simulation_cache();
-        let unit_count = kinds.len();
-        let mut mesh = Self {
+        Self {
             authority: Authority::new(&[1; 32], 500),
             nodes: Vec::new(),
             radio_kind,
@@ -114,25 +126,19 @@ impl Mesh {
             rng: ChaCha12Rng::from_seed([seed; 32]),
             elapsed_ms: 0,
             seed_count: 0,
-        };
-        mesh.enroll_kinds(kinds);
-        (0..unit_count).for_each(|index| mesh.start_node(index));
-        mesh.run_for(8);
-        let is_complete =
-            |node: &Node| (0..unit_count).all(|index| node.get_entry(index).is_some());
-        assert!(mesh.nodes.iter().all(is_complete));
-        mesh
+        }
     }
 
     /// Adds a stopped node for each new unit, and returns their certificates.
     pub fn enroll_units(&mut self, unit_count: usize) -> Vec<Record> {
-        self.enroll_kinds(&vec![UnitKind::Crew; unit_count])
+        self.enroll_kinds(&vec![UnitKind::Crew; unit_count], 0)
     }
 
-    fn enroll_kinds(&mut self, kinds: &[UnitKind]) -> Vec<Record> {
+    /// The units with an index below `command_count` get the command role.
+    pub fn enroll_kinds(&mut self, kinds: &[UnitKind], command_count: usize) -> Vec<Record> {
         let units = ((self.nodes.len()..).zip(kinds)).map(|(index, kind)| {
             let description = UnitDescription {
-                role: (index == COMMAND_INDEX).then_some(UnitRole::Command),
+                role: (index < command_count).then_some(UnitRole::Command),
                 ..UnitDescription::new(&format!("Crew {index}"), *kind)
             };
             (description, self.make_seed())
@@ -164,6 +170,7 @@ impl Mesh {
                 files: BTreeMap::new(),
                 stored_picture: Vec::new(),
                 feed: Vec::new(),
+                backhaul_requests: Vec::new(),
                 protocol: None,
                 stores: VecDeque::new(),
                 outputs: Vec::new(),
@@ -362,7 +369,7 @@ impl Mesh {
         }
     }
 
-    fn get_now(&self) -> Monotonic {
+    pub fn get_now(&self) -> Monotonic {
         Monotonic::from_micros(self.elapsed_ms * 1000)
     }
 
@@ -406,7 +413,7 @@ impl Node {
         })
     }
 
-    fn handle_input(&mut self, now: Monotonic, input: Input<'_>) {
+    pub fn handle_input(&mut self, now: Monotonic, input: Input<'_>) {
         if let Some(protocol) = &mut self.protocol {
             protocol.handle_input(now, input, &mut self.outputs);
         }
@@ -479,6 +486,7 @@ impl Node {
                     self.handle_input(now, Input::Verified { job_id, verdicts });
                 }
                 Output::Feed(event) => self.feed.push(event),
+                Output::Backhaul(id, request) => self.backhaul_requests.push((id, request)),
                 _ => {}
             }
         }
