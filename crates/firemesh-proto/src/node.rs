@@ -942,6 +942,7 @@ impl Protocol for RotatingNode {
 
     fn get_status(&self, now: Monotonic) -> ProtocolStatus {
         let context = &self.context;
+        let status = get_replica_status(context, now);
         ProtocolStatus {
             is_relay: context.may_relay && context.is_forwarder(),
             primary_relay: self.origin.get_primary(),
@@ -968,7 +969,10 @@ impl Protocol for RotatingNode {
             backhaul: (self.gateway.as_ref()).map(|gateway| gateway.get_status(context.now_ms)),
             no_time_ages_ms: self.fork_audit.no_time_notices.list_ages_ms(context),
             has_withheld_position: self.acceptance.catch_up.has_withheld_head(context),
-            ..get_replica_status(context, now)
+            has_missing_messages: status.has_missing_messages
+                || (self.gateway.as_ref())
+                    .is_some_and(|gateway| gateway.has_missing_messages(now, &context.replica)),
+            ..status
         }
     }
 

@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use firemesh_log::bits::BitWriter;
 use firemesh_log::{Authority, Bundle, HashedUpdate, Identity, Record, Run, Scheme, encode_bundle};
 use firemesh_proto::backhaul_wire::{BackhaulMessage, PeerStatus};
 use firemesh_proto::{Boot, Input, Output, Protocol, ProtocolKind};
 use firemesh_replica::item::encode_bundle_item;
+use firemesh_sync::Collection;
+use firemesh_sync::records::{HeldRecord, RecordSet};
 use firemesh_types::{
     BackhaulEvent, BackhaulRequest, CloseReason, ConnectionId, FeedEvent, GnssEpoch, Monotonic, Ms,
     Report, Slot, UnitId, UnitKind,
@@ -291,4 +294,31 @@ fn a_revoked_peer_is_closed_before_it_gets_anything_more_and_others_get_the_hop_
         hub.take_payloads(CLIENT),
         [hop_key.encode(), revocation.encode()]
     );
+}
+
+#[test]
+fn a_lasting_difference_draws_an_inventory_and_withholds_the_all_clear() {
+    let mut hub = start_connected_hub();
+    let mut records = RecordSet::default();
+    records.insert(&HeldRecord::new(Collection::UrgentMessages, b"order"), None);
+    let mut writer = BitWriter::default();
+    records.summarize(0).write(&mut writer);
+    let summary = &writer.finish();
+    let inventory_counts = [(); 4].map(|()| {
+        hub.advance_slots(2);
+        let inventory_count = 1;
+        hub.receive_message(
+            SOURCE,
+            BackhaulMessage::Summary {
+                inventory_count,
+                summary,
+            },
+        );
+        let messages =
+            (hub.sent[&SOURCE].iter()).filter_map(|bytes| BackhaulMessage::decode(bytes));
+        (messages.filter(|message| matches!(message, BackhaulMessage::Inventory { .. }))).count()
+    });
+    assert_eq!(inventory_counts, [1, 1, 2, 2]);
+    let now = Monotonic::from_micros(hub.elapsed_ms as u64 * 1000);
+    assert!(hub.node.get_status(now).has_missing_messages);
 }

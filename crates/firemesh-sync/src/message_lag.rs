@@ -1,11 +1,12 @@
 //! Whether the neighbours' summaries show messages that a node lacks, and that can change its alerts.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firemesh_types::Monotonic;
+use firemesh_types::{Monotonic, UnitId};
 
 use crate::records::RecordSet;
-use crate::{Collection, Summary};
+use crate::{Collection, State, Summary};
 
 /// They hold emergencies, zones and duty states.
 const COLLECTIONS: [Collection; 2] = [Collection::UrgentMessages, Collection::Messages];
@@ -17,6 +18,9 @@ const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 const JOIN_DURATION: Duration = Duration::from_secs(10);
 /// A summary can overtake a new message, which then has this long to arrive.
 const DELIVERY_DEADLINE: Duration = Duration::from_secs(3);
+/// A neighbour with fewer messages gains some within this time, unless it cannot receive. It then
+/// cannot be asked either, and may hold one that the node lacks.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// It only observes, and changes nothing that the node sends.
 #[derive(Default)]
@@ -24,6 +28,16 @@ pub struct MessageLag {
     /// The first and the latest summary since the last `CONTACT_TIMEOUT` without one.
     contact: Option<(Monotonic, Monotonic)>,
     difference: Option<Difference>,
+    /// The neighbours whose last summary differed.
+    stalls: BTreeMap<UnitId, Stall>,
+}
+
+/// The consecutive summaries of one neighbour that differ from the node's, and have the same counts.
+struct Stall {
+    states: [State; COLLECTIONS.len()],
+    salt: u8,
+    first_at: Monotonic,
+    latest_at: Monotonic,
 }
 
 struct Difference {
@@ -39,11 +53,18 @@ struct Difference {
 
 impl MessageLag {
     /// Takes the summary of a signed digest.
-    pub fn observe_summary(&mut self, now: Monotonic, summary: &Summary, records: &RecordSet) {
+    pub fn observe_summary(
+        &mut self,
+        now: Monotonic,
+        sender: UnitId,
+        summary: &Summary,
+        records: &RecordSet,
+    ) {
+        self.update_stalls(now, sender, summary, records);
         let contact = (self.contact).filter(|(_, latest)| now - *latest < CONTACT_TIMEOUT);
         let joined_at = contact.map_or(now, |(first, _)| first);
         self.contact = Some((joined_at, now));
-        (self.difference).take_if(|difference| !difference.is_open(now, records, summary.salt));
+        (self.difference).take_if(|difference| !difference.is_open(now, records));
         let orderings = summary.compare(&records.summarize(summary.salt));
         let orderings = COLLECTIONS.map(|collection| orderings[collection as usize]);
         if orderings.iter().all(|ordering| ordering.is_eq()) {
@@ -79,15 +100,52 @@ impl MessageLag {
 
     pub fn is_lagging(&self, now: Monotonic, records: &RecordSet) -> bool {
         (self.difference.as_ref())
-            .is_some_and(|difference| now >= difference.due && difference.is_open(now, records, 0))
+            .is_some_and(|difference| now >= difference.due && difference.is_open(now, records))
+            || (self.stalls.values()).any(|stall| {
+                stall.latest_at - stall.first_at >= STALL_TIMEOUT && stall.is_open(now, records)
+            })
+    }
+
+    fn update_stalls(
+        &mut self,
+        now: Monotonic,
+        sender: UnitId,
+        summary: &Summary,
+        records: &RecordSet,
+    ) {
+        let states = get_states(summary);
+        let get_counts =
+            |states: [State; _]| -> [u32; COLLECTIONS.len()] { states.map(|state| state.count) };
+        let earlier = (self.stalls.remove(&sender)).filter(|stall| {
+            get_counts(stall.states) == get_counts(states)
+                && now - stall.latest_at < CONTACT_TIMEOUT
+        });
+        let stall = Stall {
+            states,
+            salt: summary.salt,
+            first_at: earlier.map_or(now, |stall| stall.first_at),
+            latest_at: now,
+        };
+        self.stalls.insert(sender, stall);
+        self.stalls.retain(|_, stall| stall.is_open(now, records));
     }
 }
 
+impl Stall {
+    fn is_open(&self, now: Monotonic, records: &RecordSet) -> bool {
+        now - self.latest_at < CLAIM_TIMEOUT
+            && get_states(&records.summarize(self.salt)) != self.states
+    }
+}
+
+fn get_states(summary: &Summary) -> [State; COLLECTIONS.len()] {
+    COLLECTIONS.map(|collection| summary.get_state(collection))
+}
+
 impl Difference {
-    /// Counts are the same under any salt, and `records` caches the summary of its last one.
-    fn is_open(&self, now: Monotonic, records: &RecordSet, default_salt: u8) -> bool {
+    fn is_open(&self, now: Monotonic, records: &RecordSet) -> bool {
         let claim = (self.claim.as_ref()).filter(|(_, heard_at)| now - *heard_at < CLAIM_TIMEOUT);
-        let own = records.summarize(claim.map_or(default_salt, |(summary, _)| summary.salt));
+        let own = records.summarize(claim.map_or(0, |(summary, _)| summary.salt));
         (COLLECTIONS.into_iter().zip(self.max_counts)).any(|(collection, (count, heard_at))| {
             let state = own.get_state(collection);
             state.count < count && now - heard_at < CLAIM_TIMEOUT
@@ -115,8 +173,8 @@ mod tests {
         Vec::from_iter((0..40).filter(|&second| {
             let now = Monotonic::from_micros(u64::from(second) * 1_000_000);
             let sets = get_sets(second);
-            for neighbour in &sets[1..] {
-                lag.observe_summary(now, &neighbour.summarize(second), &sets[0]);
+            for (unit, neighbour) in (0..).map(UnitId).zip(&sets[1..]) {
+                lag.observe_summary(now, unit, &neighbour.summarize(second), &sets[0]);
             }
             lag.is_lagging(now, &sets[0])
         }))
@@ -146,12 +204,21 @@ mod tests {
         let seconds = list_lagging_seconds(|second| {
             let sets = match second {
                 12..14 | 30..35 => [0..8, 0..9],
-                16..28 => [0..9, 0..0],
+                16..24 => [0..9, 0..second - 16],
                 _ => [0..9, 0..9],
             };
             sets.map(create_records).into()
         });
         assert_eq!(seconds, [33, 34]);
+    }
+
+    #[test]
+    fn running_node_lags_beside_a_neighbour_that_holds_fewer_and_gains_none() {
+        let seconds = list_lagging_seconds(|second| match second {
+            20..30 => [0..9, 9..10].map(create_records).into(),
+            _ => [0..9, 0..9].map(create_records).into(),
+        });
+        assert_eq!(seconds, Vec::from_iter(25..30));
     }
 
     #[test]

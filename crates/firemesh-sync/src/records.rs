@@ -1,13 +1,12 @@
 //! The records that a node holds: certificates, revocations, hop keys, proofs, messages and the perimeter.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use firemesh_log::{HopKeyChunk, Record};
-use firemesh_types::{KeyId, UnitId, UnixMs, mix_pair};
+use firemesh_types::{KeyId, UnitId, UnitSet, UnixMs, mix_pair};
 
-use crate::{Collection, State, Summary};
+use crate::{Collection, Priority, State, Summary};
 
 /// A hop key in more chunks than this would delay the bundles.
 const MAX_URGENT_CHUNK_COUNT: u16 = 4;
@@ -32,6 +31,9 @@ pub struct HeldRecord {
     pub is_transient: bool,
     /// When a message was signed, as its signer claims. It selects the forwarders.
     pub time_ms: Option<UnixMs>,
+    pub priority: Priority,
+    /// Of an order, which has `Priority::Instruction` for them.
+    pub addressees: Option<Arc<UnitSet>>,
 }
 
 impl HeldRecord {
@@ -46,6 +48,15 @@ impl HeldRecord {
             is_refused: false,
             is_transient: false,
             time_ms: None,
+            priority: Priority::Emergency,
+            addressees: None,
+        }
+    }
+
+    pub fn get_priority(&self, requester: UnitId) -> Priority {
+        match &self.addressees {
+            Some(addressees) if addressees.contains(requester) => Priority::Instruction,
+            _ => self.priority,
         }
     }
 
@@ -94,6 +105,22 @@ pub fn compute_record_id(bytes: &[u8]) -> u64 {
     u64::from_be_bytes(id)
 }
 
+/// What a summary says of one collection, kept up to date so that a summary visits no record.
+struct Totals {
+    count: u32,
+    /// By salt.
+    checksums: [u16; 256],
+}
+
+impl Default for Totals {
+    fn default() -> Self {
+        Self {
+            count: 0,
+            checksums: [0; _],
+        }
+    }
+}
+
 /// The first certificates of the roster are not in it, because the directory has them.
 #[derive(Default)]
 pub struct RecordSet {
@@ -101,8 +128,10 @@ pub struct RecordSet {
     /// The newest epoch of which the set holds every chunk.
     hop_key_epoch: u32,
     perimeter_version: u32,
-    /// The last result of `summarize`, with its salt.
-    states: Cell<Option<(u8, [State; Collection::COUNT - 1])>>,
+    /// By collection, without the transient records.
+    totals: Box<[Totals; Collection::COUNT - 1]>,
+    /// The ids inserted since the last `take_added_ids`. `None` before the first.
+    added_ids: Option<BTreeSet<u64>>,
     /// Each chunk and its record id, by epoch and chunk index.
     hop_chunks: BTreeMap<(u32, u16), (HopKeyChunk, u64)>,
     active_hop_epoch: u32,
@@ -113,27 +142,23 @@ pub struct RecordSet {
 impl RecordSet {
     /// The caller fills in the certificates and the heads.
     pub fn summarize(&self, salt: u8) -> Summary {
-        let cached = self
-            .states
-            .get()
-            .filter(|(cached_salt, _)| *cached_salt == salt);
-        let (_, states) = cached.unwrap_or_else(|| {
-            let mut states = [State::default(); _];
-            states[Collection::Keys as usize].version = self.hop_key_epoch;
-            states[Collection::Perimeter as usize].version = self.perimeter_version;
-            for record in self.iter().filter(|record| !record.is_transient) {
-                let state = &mut states[record.collection as usize];
-                state.count += 1;
-                state.checksum ^= mix_pair(record.id, salt.into()) as u16;
-            }
-            (salt, states)
+        let mut states = self.totals.each_ref().map(|totals| State {
+            version: 0,
+            count: totals.count,
+            checksum: totals.checksums[usize::from(salt)],
         });
-        self.states.set(Some((salt, states)));
+        states[Collection::Keys as usize].version = self.hop_key_epoch;
+        states[Collection::Perimeter as usize].version = self.perimeter_version;
         Summary {
             salt,
             states,
             ..Summary::default()
         }
+    }
+
+    /// Returns the ids of the held records that were inserted since the last call, and none at the first.
+    pub fn take_added_ids(&mut self) -> BTreeSet<u64> {
+        self.added_ids.replace(BTreeSet::new()).unwrap_or_default()
     }
 
     pub fn get_hop_key_epoch(&self) -> u32 {
@@ -238,21 +263,42 @@ impl RecordSet {
             self.remove_versions_before(Collection::Perimeter, version);
         }
         self.records.insert(record.id, record.clone());
-        self.states.take();
+        self.update_totals(record, 1);
+        if let Some(ids) = &mut self.added_ids {
+            ids.insert(record.id);
+        }
         true
     }
 
     pub fn remove_message(&mut self, id: u64) {
-        self.records.remove(&id);
-        self.states.take();
+        self.remove_record(id);
+    }
+
+    fn remove_record(&mut self, id: u64) {
+        if let Some(record) = self.records.remove(&id) {
+            self.update_totals(&record, -1);
+        }
+        if let Some(ids) = &mut self.added_ids {
+            ids.remove(&id);
+        }
     }
 
     fn remove_versions_before(&mut self, collection: Collection, min_version: u32) {
-        (self.records).retain(|_, record| {
-            record.collection != collection
-                || record.version.is_none_or(|version| version >= min_version)
-        });
-        self.states.take();
+        let superseded = (self.iter_collection(collection))
+            .filter(|record| record.version.is_some_and(|version| version < min_version));
+        for id in Vec::from_iter(superseded.map(|record| record.id)) {
+            self.remove_record(id);
+        }
+    }
+
+    fn update_totals(&mut self, record: &HeldRecord, count_change: i32) {
+        if !record.is_transient {
+            let totals = &mut self.totals[record.collection as usize];
+            totals.count = totals.count.wrapping_add_signed(count_change);
+            for (salt, checksum) in (0..).zip(&mut totals.checksums) {
+                *checksum ^= mix_pair(record.id, salt) as u16;
+            }
+        }
     }
 
     fn iter_epoch(&self, epoch: u32) -> impl Iterator<Item = &(HopKeyChunk, u64)> {

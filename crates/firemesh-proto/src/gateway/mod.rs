@@ -7,6 +7,7 @@ mod handshake;
 mod import_budget;
 mod importer;
 mod radio_import;
+mod record_comparison;
 mod session;
 mod time_filter;
 mod window;
@@ -24,7 +25,7 @@ use firemesh_replica::item::{ItemId, encode_bundle_item, split_bundle_item};
 use firemesh_sync::records::{compute_proof_id, compute_record_id};
 use firemesh_types::{
     BackhaulEvent, BackhaulRequest, BackhaulStatus, CloseReason, ConnectionId, KeyId,
-    MAX_UNIT_COUNT, MessageLane, Ms, NEVER, Slot, UnitId,
+    MAX_UNIT_COUNT, MessageLane, Monotonic, Ms, NEVER, Slot, UnitId,
 };
 
 use self::handshake::{Handshake, is_trusted};
@@ -48,7 +49,7 @@ pub const GATEWAY_JOB_ID: u64 = 0x100;
 /// No unit has this id.
 const OTHER_RADIO: UnitId = UnitId(MAX_UNIT_COUNT as u16);
 const STATUS_INTERVAL_MS: Ms = 250;
-/// The set of records is compared with its last export at most this often.
+/// New records are exported at least this often.
 const RECORD_SCAN_INTERVAL_MS: Ms = 10;
 /// Longer than the transport's own timeout, which names the cause better.
 const STATUS_TIMEOUT_MS: Ms = 10_000;
@@ -67,11 +68,9 @@ pub struct Gateway {
     sessions: BTreeMap<ConnectionId, Session>,
     blamed_until_ms: BTreeMap<KeyId, Ms>,
     importer: Importer,
-    /// The sorted ids of the records as they were last offered to the peers.
-    exported_record_ids: Vec<u64>,
-    /// The same for heads with an age offset and reports under retired keys, which bypass `Acceptance`.
+    /// The heads with an age offset and the reports under retired keys that were last offered to the peers. They bypass `Acceptance`.
     exported_wrapped_ids: BTreeSet<ItemId>,
-    /// The records that peers have sent since then.
+    /// The records that peers have sent since the last export.
     record_sources: BTreeMap<u64, ConnectionId>,
     records_scanned_ms: Ms,
     heads_scanned_ms: Ms,
@@ -92,7 +91,6 @@ impl Gateway {
             sessions: BTreeMap::new(),
             blamed_until_ms: BTreeMap::new(),
             importer: Importer::default(),
-            exported_record_ids: Vec::new(),
             exported_wrapped_ids: BTreeSet::new(),
             record_sources: BTreeMap::new(),
             records_scanned_ms: NEVER,
@@ -112,6 +110,15 @@ impl Gateway {
 
     fn iter_remote_sessions(&self) -> impl Iterator<Item = &Session> {
         (self.sessions.range(..ConnectionId::FIRST_INTERNAL)).map(|(_, session)| session)
+    }
+
+    /// Returns whether a peer has messages that the node may lack, and that can change its alerts.
+    pub fn has_missing_messages(
+        &self,
+        now: Monotonic,
+        replica: &firemesh_replica::Replica,
+    ) -> bool {
+        (self.iter_remote_sessions()).any(|session| session.comparison.is_lagging(now, replica))
     }
 
     pub fn get_status(&self, now_ms: Ms) -> BackhaulStatus {
@@ -310,6 +317,11 @@ impl Gateway {
             BackhaulMessage::History(frame) => {
                 (self.outputs).push(Output::HistoryFrame(connection, frame.to_vec()))
             }
+            BackhaulMessage::Summary {
+                inventory_count,
+                summary,
+            } => (session.handle_summary(context, inventory_count, summary))
+                .ok_or(CloseReason::InvalidMessage)?,
             BackhaulMessage::Status(status) => {
                 observe_status(context, acceptance, session, &status)
             }
@@ -402,16 +414,10 @@ impl Gateway {
         }
     }
 
-    fn export_records(&mut self, context: &Context) {
+    fn export_records(&mut self, context: &mut Context) {
         let sources = std::mem::take(&mut self.record_sources);
-        let records = &context.replica.records;
-        let ids = || records.iter().map(|record| record.id);
-        if ids().eq(self.exported_record_ids.iter().copied()) {
-            return;
-        }
-        let exported_ids = std::mem::replace(&mut self.exported_record_ids, ids().collect());
-        let new_records =
-            (records.iter()).filter(|record| exported_ids.binary_search(&record.id).is_err());
+        let ids = context.replica.records.take_added_ids();
+        let new_records = ids.iter().filter_map(|id| context.replica.records.get(*id));
         for record in sort_records(new_records) {
             let encoded = encode_record(record);
             for (id, session) in &self.sessions {

@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use firemesh_link::budget::Budget;
 use firemesh_log::{Certificate, Record};
-use firemesh_sync::Collection;
 use firemesh_sync::records::HeldRecord;
+use firemesh_sync::{Collection, Priority};
 use firemesh_types::{
     BackhaulPeer, BackhaulRequest, ConnectionId, MAX_SHORT_MESSAGE_BYTES, MessageLane, Ms, NEVER,
     UnitId,
 };
 
 use super::Context;
+use super::record_comparison::{RecordComparison, SUMMARY_INTERVAL_MS, encode_summary};
 use super::time_filter::TimeFilter;
 use super::window::SendWindow;
 use super::wire::{BackhaulMessage, PeerStatus};
@@ -48,6 +49,10 @@ pub struct Session {
     pub has_gap: bool,
     inventory_sent_ms: Ms,
     inventory_interval_ms: Ms,
+    sent_inventory_count: u64,
+    received_inventory_count: u64,
+    summary_sent_ms: Ms,
+    pub comparison: RecordComparison,
     pub processed_count: u64,
     pub unprocessed_bytes: usize,
     status_sent_ms: Ms,
@@ -86,6 +91,10 @@ impl Session {
             has_gap: true,
             inventory_sent_ms: NEVER,
             inventory_interval_ms: 0,
+            sent_inventory_count: 0,
+            received_inventory_count: 0,
+            summary_sent_ms: NEVER,
+            comparison: RecordComparison::default(),
             processed_count: 0,
             unprocessed_bytes: 0,
             // The acceptor waits for the dialer's first status. Behind its `Hello`, its own would measure a false time.
@@ -115,6 +124,25 @@ impl Session {
 
     pub fn set_inventory(&mut self, record_ids: Vec<u64>, enrolled_units: &[u8]) {
         self.inventory = Some((BTreeSet::from_iter(record_ids), enrolled_units.to_vec()));
+        self.received_inventory_count += 1;
+    }
+
+    /// Returns `None` if `summary` is malformed.
+    pub fn handle_summary(
+        &mut self,
+        context: &Context,
+        inventory_count: u64,
+        summary: &[u8],
+    ) -> Option<()> {
+        let is_answered = inventory_count == self.sent_inventory_count;
+        let sender = (self.certificate.key.unit, summary);
+        self.has_gap |= (self.comparison).observe_summary(
+            context.time.now,
+            context.replica,
+            sender,
+            is_answered,
+        )?;
+        Some(())
     }
 
     /// Returns the round trip, unless the status has been overtaken or echoes none of this node's.
@@ -175,6 +203,10 @@ impl Session {
         {
             self.send_inventory(context, outputs);
         }
+        // The first precedes the answer to the first inventory, so that the peer knows what it waits for.
+        if !awaits_time && context.is_due(self.summary_sent_ms + SUMMARY_INTERVAL_MS) {
+            self.send_summary(context, outputs);
+        }
         if self.inventory.is_some() && context.is_due(self.answered_ms + MIN_INVENTORY_INTERVAL_MS)
         {
             self.answer_inventory(context, outputs);
@@ -194,6 +226,7 @@ impl Session {
         self.inventory_interval_ms = (2 * self.inventory_interval_ms)
             .clamp(MIN_INVENTORY_INTERVAL_MS, MAX_INVENTORY_INTERVAL_MS);
         (self.has_gap, self.inventory_sent_ms) = (false, context.now_ms);
+        self.sent_inventory_count += 1;
         let directory = &context.replica.directory;
         let mut enrolled_units = vec![0; directory.get_unit_count().div_ceil(8)];
         for certificate in directory.iter_first_certificates() {
@@ -206,6 +239,15 @@ impl Session {
             enrolled_units: &enrolled_units,
         };
         self.send_message(MessageLane::Ordered, inventory.encode(), outputs);
+    }
+
+    fn send_summary(&mut self, context: &Context, outputs: &mut Vec<Output>) {
+        self.summary_sent_ms = context.now_ms;
+        let message = BackhaulMessage::Summary {
+            inventory_count: self.received_inventory_count - u64::from(self.inventory.is_some()),
+            summary: &encode_summary(context.replica, context.now_ms - self.opened_ms),
+        };
+        self.send_message(MessageLane::Ordered, message.encode(), outputs);
     }
 
     fn answer_inventory(&mut self, context: &Context, outputs: &mut Vec<Output>) {
@@ -226,11 +268,8 @@ impl Session {
             (record.collection != Collection::Certificates || record.is_refused)
                 && !record_ids.contains(&record.id)
         };
-        for record in sort_records(
-            certificates
-                .iter()
-                .chain(replica.records.iter().filter(is_missing)),
-        ) {
+        let records = (certificates.iter()).chain(replica.records.iter().filter(is_missing));
+        for record in sort_records(records) {
             self.offer_record(encode_record(record), outputs);
         }
         (self.pending_units).extend(replica.ledger.iter_heads().map(|head| head.key.unit));
@@ -315,6 +354,7 @@ pub fn sort_records<'a>(records: impl Iterator<Item = &'a HeldRecord>) -> Vec<&'
         (
             record.collection != Collection::Certificates,
             record.collection,
+            record.priority,
             record.version.is_none(),
         )
     });
@@ -325,7 +365,10 @@ pub fn sort_records<'a>(records: impl Iterator<Item = &'a HeldRecord>) -> Vec<&'
 pub fn encode_record(record: &HeldRecord) -> (MessageLane, Arc<[u8]>) {
     let (is_proof, bytes) = (record.collection == Collection::Proofs, &*record.bytes);
     let message = BackhaulMessage::Record { is_proof, bytes }.encode();
-    let is_urgent = is_proof || record.collection == Collection::UrgentMessages;
+    // A tally must not overtake its order, nor a day's cancellations delay the statuses.
+    let is_urgent = is_proof
+        || record.collection == Collection::UrgentMessages
+            && record.priority <= Priority::Information;
     match is_urgent && message.len() <= MAX_SHORT_MESSAGE_BYTES {
         true => (MessageLane::Urgent, message),
         false => (MessageLane::Ordered, message),

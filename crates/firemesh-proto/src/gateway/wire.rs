@@ -33,6 +33,14 @@ pub enum BackhaulMessage<'a> {
     Status(PeerStatus),
     /// A frame of the exchange that fills gaps in the stored history, which the driver runs.
     History(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Follows the records that the sender has sent before it.
+    Summary {
+        /// The inventories of this connection that the sender has answered.
+        inventory_count: u64,
+        /// As in a digest.
+        #[serde(with = "serde_bytes")]
+        summary: &'a [u8],
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -151,7 +151,7 @@ impl Answers {
                 }
             }
         } else {
-            let mut records = list_missing_records(context, request);
+            let mut records = list_missing_records(context, unit, request);
             let is_enrolling = collection == Collection::Certificates
                 && sender.enrolment.is_active(context.now_ms)
                 && (context.selector).is_selected(context.get_own_unit(), context.get_round());
@@ -278,7 +278,7 @@ pub fn answer_directly(
     if !sender.has_airtime(context, may_use_reserve) {
         return true;
     }
-    for record in list_missing_records(context, request) {
+    for record in list_missing_records(context, unit, request) {
         if sender.has_airtime(context, may_use_reserve) {
             let partial = request.partial_record.as_ref();
             sender.send_directly(
@@ -293,17 +293,24 @@ pub fn answer_directly(
     true
 }
 
-fn list_missing_records(context: &mut Context, request: &Request) -> Vec<HeldRecord> {
+fn list_missing_records(
+    context: &mut Context,
+    requester: UnitId,
+    request: &Request,
+) -> Vec<HeldRecord> {
     let replica = &context.replica;
     let mut ids = replica.list_missing_ids(request.collection, &request.listing);
     if request.collection != Collection::Certificates {
         // Holders that are asked at once start with different records. A revocation precedes many rotations.
         ids.shuffle(&mut context.rng);
-        ids.sort_by_key(|id| {
-            replica
-                .records
-                .get(*id)
-                .map(|record| (!record.is_urgent, record.bytes.len()))
+        ids.sort_by_cached_key(|id| {
+            replica.records.get(*id).map(|record| {
+                (
+                    !record.is_urgent,
+                    record.get_priority(requester),
+                    record.bytes.len(),
+                )
+            })
         });
     }
     let max_byte_count = MAX_ANSWER_BYTES << u8::from(context.load.is_enrolling);

@@ -85,7 +85,12 @@ impl Reconciler {
             context.time.now,
             summary.get_state(Collection::Perimeter).version,
         );
-        (replica.spread.message_lag).observe_summary(context.time.now, summary, &replica.records);
+        (replica.spread.message_lag).observe_summary(
+            context.time.now,
+            sender,
+            summary,
+            &replica.records,
+        );
         let is_lagging =
             (replica.spread.message_lag).is_lagging(context.time.now, &replica.records);
         (replica.spread.open_claims).observe_summary(

@@ -1,0 +1,73 @@
+//! Compares the records of the two ends of a connection, so that any refusal or loss is repaired.
+
+use std::time::Duration;
+
+use firemesh_log::bits::{BitReader, BitWriter};
+use firemesh_replica::Replica;
+use firemesh_sync::{Collection, MessageLag, Summary};
+use firemesh_types::{Monotonic, Ms, UnitId};
+
+pub const SUMMARY_INTERVAL_MS: Ms = 1000;
+/// Differences are comparable only under one salt, and a collision hides one for this long.
+const SALT_INTERVAL_MS: Ms = 16_000;
+/// A difference that recurs after this long is not a record in transit.
+const TRANSIT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Summaries wait behind the records of a long transfer, so a claim never ages more than this.
+const MAX_CLAIM_AGE: Duration = Duration::from_secs(4);
+const MAX_DIFFERENCE_COUNT: usize = 32;
+
+/// The XOR of both ends' checksums. A record that both have gained leaves it unchanged.
+type Difference = [u16; Collection::COUNT - 1];
+
+#[derive(Default)]
+pub struct RecordComparison {
+    /// Since the last agreement or inventory, each with its salt and its first occurrence.
+    differences: Vec<((u8, Difference), Monotonic)>,
+    message_lag: MessageLag,
+    received_at: Monotonic,
+}
+
+/// `age_ms` is the time since the connection opened.
+pub fn encode_summary(replica: &Replica, age_ms: Ms) -> Vec<u8> {
+    let mut writer = BitWriter::default();
+    (replica.summarize_records((age_ms / SALT_INTERVAL_MS) as u8)).write(&mut writer);
+    writer.finish()
+}
+
+impl RecordComparison {
+    /// Returns whether to send an inventory, or `None` if `encoded` is malformed. `is_answered` is
+    /// true if the summary follows the answer to this node's last inventory.
+    pub fn observe_summary(
+        &mut self,
+        now: Monotonic,
+        replica: &Replica,
+        (peer, encoded): (UnitId, &[u8]),
+        is_answered: bool,
+    ) -> Option<bool> {
+        let summary = Summary::read(&mut BitReader::new(encoded))?;
+        (self.message_lag).observe_summary(now, peer, &summary, &replica.records);
+        self.received_at = now;
+        let own = replica.summarize_records(summary.salt);
+        let difference: Difference = std::array::from_fn(|index| {
+            summary.states[index].checksum ^ own.states[index].checksum
+        });
+        if !is_answered || difference == Difference::default() {
+            self.differences.clear();
+            return Some(false);
+        }
+        let key = (summary.salt, difference);
+        if let Some((_, first_at)) = self.differences.iter().find(|(other, _)| *other == key) {
+            return Some(now - *first_at >= TRANSIT_TIMEOUT);
+        }
+        if self.differences.len() == MAX_DIFFERENCE_COUNT {
+            self.differences.remove(0);
+        }
+        self.differences.push((key, now));
+        Some(false)
+    }
+
+    /// Returns whether the peer has messages that this node may lack, and that can change its alerts.
+    pub fn is_lagging(&self, now: Monotonic, replica: &Replica) -> bool {
+        (self.message_lag).is_lagging(now.min(self.received_at + MAX_CLAIM_AGE), &replica.records)
+    }
+}
