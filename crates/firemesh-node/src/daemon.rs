@@ -18,7 +18,7 @@ use crate::config::NodeConfig;
 use crate::credentials::Credentials;
 use crate::device_health::start_health_reports;
 use crate::event_loop::EventLoop;
-use crate::fill_link::{FillLink, select_fill_hours};
+use crate::fill_link::{FillConfig, FillLink};
 use crate::handle::NodeHandle;
 use crate::history::fill::Filler;
 use crate::history::verify_contents;
@@ -99,9 +99,13 @@ impl Daemon {
         let archive = state.directory.open_archive(config.history);
         let history_fill = (backhaul.as_ref())
             .map(|link| {
-                let hour_count = select_fill_hours(config, &identity.certificate);
-                let filler = Filler::new(Arc::clone(&archive), Arc::clone(&roster), hour_count)?;
-                FillLink::start(filler, handle.clone(), link.transport.create_sender())
+                let filler = Filler::new(Arc::clone(&archive), Arc::clone(&roster), 0)?;
+                FillLink::start(
+                    filler,
+                    FillConfig::new(config),
+                    handle.clone(),
+                    link.transport.create_sender(),
+                )
             })
             .transpose()?;
         let api_server = start_services(

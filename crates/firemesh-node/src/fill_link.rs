@@ -7,26 +7,47 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use firemesh_backhaul::BackhaulSender;
-use firemesh_log::Certificate;
 use firemesh_proto::backhaul_wire::BackhaulMessage;
-use firemesh_types::{BackhaulRequest, ConnectionId, KeyId, MessageLane, UnitKind};
+use firemesh_types::{BackhaulRequest, ConnectionId, KeyId, MessageLane, UnitKind, UnitRole};
 
 use crate::clock::read_monotonic_clock;
 use crate::config::NodeConfig;
 use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
 use crate::history::fill::{Filler, MAX_FRAME_BYTES, MAX_WINDOW, NodeView};
+use crate::shared::NodeState;
 
 /// How often the thread reads the node's state and publishes its own.
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// An honest peer has a window of fragments and one of acknowledgements under way.
 const MAX_QUEUED_FRAME_COUNT: usize = 4 * MAX_WINDOW as usize;
 
-/// A command post needs the whole record, and gets it through a hub. Other nodes only answer.
-pub(crate) fn select_fill_hours(config: &NodeConfig, certificate: &Certificate) -> u16 {
-    let is_hub = (config.backhaul.as_ref()).is_some_and(|backhaul| backhaul.listen.is_some());
-    let is_post = certificate.kind == UnitKind::Viewer || certificate.has_command_role();
-    (config.history.fill_hours).unwrap_or(if is_hub || is_post { 24 } else { 0 })
+/// What the configuration says of the fill. The node's role may change while it runs.
+#[derive(Clone, Copy)]
+pub(crate) struct FillConfig {
+    is_hub: bool,
+    hour_count: Option<u16>,
+}
+
+impl FillConfig {
+    pub fn new(config: &NodeConfig) -> Self {
+        Self {
+            is_hub: (config.backhaul.as_ref()).is_some_and(|backhaul| backhaul.listen.is_some()),
+            hour_count: config.history.fill_hours,
+        }
+    }
+
+    /// A command post needs the whole record, and gets it through a hub. Other nodes only answer.
+    fn select_hour_count(self, state: &NodeState) -> u16 {
+        let own_unit = state
+            .units
+            .get(state.own_unit.to_index())
+            .and_then(Option::as_ref);
+        let is_post = own_unit.is_some_and(|unit| {
+            unit.profile.kind == UnitKind::Viewer || unit.role == Some(UnitRole::Command)
+        });
+        (self.hour_count).unwrap_or(if self.is_hub || is_post { 24 } else { 0 })
+    }
 }
 
 enum Event {
@@ -43,10 +64,15 @@ pub(crate) struct FillLink {
 }
 
 impl FillLink {
-    pub fn start(filler: Filler, handle: NodeHandle, sender: BackhaulSender) -> io::Result<Self> {
+    pub fn start(
+        filler: Filler,
+        config: FillConfig,
+        handle: NodeHandle,
+        sender: BackhaulSender,
+    ) -> io::Result<Self> {
         let (events, receiver) = mpsc::channel();
         spawn_essential_thread("history-fill", move || {
-            run_filler(filler, &receiver, &handle, &sender)
+            run_filler(filler, config, &receiver, &handle, &sender)
         })?;
         Ok(Self {
             events,
@@ -81,6 +107,7 @@ impl FillLink {
 
 fn run_filler(
     mut filler: Filler,
+    config: FillConfig,
     events: &Receiver<(ConnectionId, Event)>,
     handle: &NodeHandle,
     sender: &BackhaulSender,
@@ -89,6 +116,7 @@ fn run_filler(
     loop {
         if Instant::now() >= next_status {
             next_status = Instant::now() + STATUS_INTERVAL;
+            filler.set_hour_count(handle.read_state(|state| config.select_hour_count(state)));
             let status = filler.get_status(&view);
             handle.update_state(|state| {
                 state.history_fill = status;
@@ -97,6 +125,7 @@ fn run_filler(
                 view = NodeView {
                     time_ms: state.get_gnss_time_ms(read_monotonic_clock()),
                     congested_peers: congested_peers.collect(),
+                    is_hub: config.is_hub,
                 };
             });
         }
@@ -116,5 +145,36 @@ fn run_filler(
                 Event::Closed => filler.remove_connection(id),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use firemesh_types::{FeedEvent, UnitId, UnitProfile};
+
+    use super::*;
+
+    #[test]
+    fn node_fills_from_the_time_that_it_has_the_command_role() {
+        let (unit, kind) = (UnitId(0), UnitKind::Crew);
+        let mut state = NodeState::new(unit, 500);
+        let callsign = "Division B".into();
+        state.apply_event(&FeedEvent::Enrolled(UnitProfile {
+            unit,
+            callsign,
+            kind,
+        }));
+        let config = FillConfig {
+            is_hub: false,
+            hour_count: None,
+        };
+        assert_eq!(config.select_hour_count(&state), 0);
+        let role = Some(UnitRole::Command);
+        state.apply_event(&FeedEvent::Certified {
+            unit,
+            role,
+            division: None,
+        });
+        assert_eq!(config.select_hour_count(&state), 24);
     }
 }

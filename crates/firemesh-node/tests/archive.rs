@@ -1,10 +1,12 @@
 //! The disk limit of the incident's history.
 
-use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{fs, io};
 
-use firemesh_node::storage::{Archive, HistoryConfig, StateDirectory};
+use firemesh_log::archive::{FILE_HEADER, append_entry, read_entries};
+use firemesh_node::storage::{Archive, DiskObserver, DiskStep, HistoryConfig, StateDirectory};
 use firemesh_proto::StateFile;
 
 const SEGMENT_BYTES: usize = 256 << 10;
@@ -76,4 +78,78 @@ fn recent_alert_does_not_expire_with_an_old_one() {
     assert_eq!(names.len(), 256, "each file takes a block of 4 KiB");
     names.retain(|name| name.ends_with("alerts"));
     assert_eq!(names, ["201-alerts"]);
+}
+
+#[test]
+fn history_that_an_earlier_release_kept_beyond_the_limit_outlasts_the_upgrade() {
+    for (version, expected_count) in [(3, 600), (4, 256)] {
+        let path = tempfile::tempdir().unwrap();
+        let path = path.path();
+        fs::write(path.join("version"), format!("firemesh state {version}\n")).unwrap();
+        (0..600).for_each(|slot| fs::write(path.join(format!("history-{slot}")), [2]).unwrap());
+        for slots in [0..100, 100..600] {
+            let (mut directory, _) = open_archive(path, 1);
+            slots.for_each(|slot| directory.remove_file(StateFile::History(slot)).unwrap());
+        }
+        let count_segments = || {
+            list_archive(path)
+                .iter()
+                .filter(|name| name.contains('-'))
+                .count()
+        };
+        assert_eq!(count_segments(), expected_count);
+        // The limit holds for what is added.
+        expire_segments(&mut open_archive(path, 1).0, &Vec::from_iter(600..900), 1);
+        assert_eq!(count_segments(), if version == 3 { 600 + 256 } else { 256 });
+    }
+}
+
+/// Cuts the last byte off the next write, as a full disk does.
+struct ShortWrites {
+    directory: PathBuf,
+    is_due: AtomicBool,
+}
+
+impl DiskObserver for ShortWrites {
+    fn observe_step(&self, step: DiskStep<'_>) -> io::Result<()> {
+        let DiskStep::Written(name) = step else {
+            return Ok(());
+        };
+        if !self.is_due.swap(false, Ordering::Relaxed) {
+            return Ok(());
+        }
+        let file = fs::File::options()
+            .write(true)
+            .open(self.directory.join(name))?;
+        file.set_len(file.metadata()?.len() - 1)?;
+        Err(io::ErrorKind::StorageFull.into())
+    }
+}
+
+#[test]
+fn failed_appends_cost_only_their_own_entries() {
+    for failure_mask in 0..8 {
+        let path = tempfile::tempdir().unwrap();
+        let observer = Arc::new(ShortWrites {
+            directory: path.path().to_owned(),
+            is_due: AtomicBool::new(false),
+        });
+        let mut state = StateDirectory::open(path.path(), Some(observer.clone())).unwrap();
+        let (file, mut expected) = (StateFile::History(20), Vec::new());
+        for index in 0..4 {
+            let (mut bytes, entry) = (Vec::new(), [index; 5]);
+            bytes.extend(FILE_HEADER.iter().filter(|_| index == 0));
+            append_entry(&mut bytes, &entry);
+            observer
+                .is_due
+                .store(failure_mask >> index & 1 == 1, Ordering::Relaxed);
+            expected.extend(state.directory.append_to_file(file, &bytes).map(|()| entry));
+        }
+        let bytes = state.directory.load_file(file).unwrap();
+        assert_eq!(
+            Vec::from_iter(read_entries(&bytes).unwrap()),
+            expected,
+            "{failure_mask}"
+        );
+    }
 }

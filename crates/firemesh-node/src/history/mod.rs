@@ -22,11 +22,12 @@ use serde::Serialize;
 
 use self::authenticate::authenticate_runs;
 use self::segment::{
-    Corrections, Segment, decode_bundles, find_last_slot, list_segments, read_corrections,
-    select_bundles,
+    Corrections, Segment, decode_bundles, find_last_slot, list_segments, measure_idle_time,
+    read_corrections, select_bundles,
 };
 use crate::storage::{
-    LoggedMessages, format_file_name, ignore_not_found, read_authority_key, read_message_log,
+    LoggedMessages, format_file_name, has_state_file, ignore_not_found, is_set_aside_for_another,
+    read_authority_key, read_message_log,
 };
 
 pub struct HistoryReader<'a> {
@@ -88,15 +89,31 @@ const BATCH_SEGMENT_COUNT: usize = 24;
 const SAMPLE_COUNT: usize = 8;
 /// An update is stored within this time of its slot, unless it was pulled after a gap.
 const ARRIVAL_MS: UnixMs = 20_000;
+const OTHER_INCIDENT_MESSAGE: &str =
+    "it holds another incident than the roster's; use that incident's roster.bin and identity.key";
 
 impl<'a> HistoryReader<'a> {
+    /// As `open`, for a directory that an operator has named, which may be the wrong one.
+    pub fn open_checked(state_directory: &'a Path, roster: &'a Roster) -> io::Result<Self> {
+        if !has_state_file(state_directory)? {
+            return Err(io::Error::other(
+                "it is not a state directory, because it has no file of a node",
+            ));
+        }
+        if read_authority_key(state_directory).is_none()
+            && (is_set_aside_for_another(state_directory, &roster.incident.authority_public_key)
+                || verify_contents(state_directory, roster) == Some(false))
+        {
+            return Err(io::Error::other(OTHER_INCIDENT_MESSAGE));
+        }
+        Self::open(state_directory, roster)
+    }
+
     pub fn open(state_directory: &'a Path, roster: &'a Roster) -> io::Result<Self> {
         if read_authority_key(state_directory)
             .is_some_and(|key| key != roster.incident.authority_public_key)
         {
-            return Err(io::Error::other(
-                "it holds another incident than the roster's",
-            ));
+            return Err(io::Error::other(OTHER_INCIDENT_MESSAGE));
         }
         let record_path = state_directory.join(format_file_name(StateFile::Records));
         let weight_seed = create_weight_seed()?;
@@ -116,6 +133,20 @@ impl<'a> HistoryReader<'a> {
     /// Returns the GNSS time at which the history ends. The system clock may be wrong.
     pub fn get_end_time_ms(&self) -> Option<UnixMs> {
         (self.last_slot).map(|slot| self.incident.to_start_ms(slot))
+    }
+
+    /// Returns the end of the history, plus the time for which nothing has been added, if that is a gap.
+    pub fn estimate_present_ms(&self) -> io::Result<Option<UnixMs>> {
+        let idle_ms = measure_idle_time(self.state_directory)?.as_millis();
+        let idle_ms = Some(UnixMs::try_from(idle_ms).unwrap_or(UnixMs::MAX))
+            .filter(|idle_ms| *idle_ms > export::MAX_POSITION_INTERVAL_MS);
+        Ok((self.get_end_time_ms()).map(|end_ms| end_ms.saturating_add(idle_ms.unwrap_or(0))))
+    }
+
+    /// Returns the start of the oldest segment, filled or not.
+    pub fn find_start_time_ms(&self) -> io::Result<Option<UnixMs>> {
+        let segments = list_segments(self.state_directory)?;
+        Ok((segments.first()).map(|segment| self.incident.to_start_ms(segment.first_slot)))
     }
 
     /// Removes the points after the end of the history, which are of a time that was ahead, and

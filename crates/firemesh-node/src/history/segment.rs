@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, io};
 
 use firemesh_log::archive::version_1::decode_segment;
@@ -53,16 +54,27 @@ pub(super) fn list_segments(state_directory: &Path) -> io::Result<Vec<Segment>> 
     Ok(segments)
 }
 
-/// Returns the slot of the newest stored bundle, which is the present if the node is running.
-///
 /// A segment in use comes first, because those of a time that was ahead move to the archive.
+fn find_last_segment(state_directory: &Path) -> io::Result<Option<Segment>> {
+    let segments = list_segments(state_directory)?.into_iter();
+    Ok(segments.max_by_key(|segment| (segment.is_in_use(), segment.first_slot)))
+}
+
+/// Returns the time since the last segment was written, which no offset of the system clock changes.
+pub(super) fn measure_idle_time(state_directory: &Path) -> io::Result<Duration> {
+    let idle_time = find_last_segment(state_directory)?.and_then(|segment| {
+        let metadata = fs::metadata(state_directory.join(segment.file_name)).ok()?;
+        metadata.modified().ok()?.elapsed().ok()
+    });
+    Ok(idle_time.unwrap_or_default())
+}
+
+/// Returns the slot of the newest stored bundle, which is the present if the node is receiving.
 pub(super) fn find_last_slot(
     state_directory: &Path,
     directory: &Directory,
 ) -> io::Result<Option<Slot>> {
-    let segments = list_segments(state_directory)?.into_iter();
-    let Some(segment) = segments.max_by_key(|segment| (segment.is_in_use(), segment.first_slot))
-    else {
+    let Some(segment) = find_last_segment(state_directory)? else {
         return Ok(None);
     };
     let bundles = decode_bundles(&segment.read_bytes(state_directory)?, directory);

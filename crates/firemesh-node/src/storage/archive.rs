@@ -2,9 +2,10 @@
 //! has the messages too.
 //!
 //! A segment is renamed, so no bundle is written twice. Files are numbered as they are added and
-//! removed in that order, so a wrong clock cannot decide what is lost.
+//! removed in that order, so a wrong clock cannot decide what is lost. Only filled segments go by
+//! their slots, because they arrive newest first.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::fmt;
 use std::fs;
 use std::io;
@@ -13,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use firemesh_types::Slot;
+use rustix::fs::StatVfs;
 use serde::Deserialize;
 
 use super::alert_losses::{ALERT_LOSSES_FILE_NAME, AlertLosses, LostEntries};
@@ -41,16 +43,18 @@ pub(crate) struct ArchiveFile {
 pub struct Archive {
     disk: Arc<Disk>,
     max_bytes: u64,
+    /// What an earlier release kept outside the limit. A lack of free space does not reduce it.
+    allowance_bytes: u64,
     /// Read at the first write, so that a day of files does not delay the boot.
     index: Mutex<Option<Index>>,
-    /// The latest first slot of the segments that this boot has removed, or 0.
-    max_removed_slot: AtomicU64,
+    /// The first slot after all segments that this boot has removed, or 0.
+    retained_slot: AtomicU64,
 }
 
 #[derive(Default)]
 struct Index {
-    /// Each file and its length, oldest first.
-    files: VecDeque<(ArchiveFile, u64)>,
+    /// Each file and its length, in the order of arrival.
+    files: Vec<(ArchiveFile, u64)>,
     used_bytes: u64,
     next_number: u64,
     /// `None` after a boot or a failed write, because the last line may be torn.
@@ -58,6 +62,15 @@ struct Index {
     losses: AlertLosses,
     stored_losses: AlertLosses,
     warning: ThrottledWarning,
+}
+
+/// What the archive may hold after an update.
+#[derive(Clone, Copy)]
+struct Limits {
+    max_bytes: u64,
+    /// These two are what the file system has room for.
+    available_bytes: u64,
+    available_file_count: u64,
 }
 
 pub(super) const PREFIX: &str = "archive-";
@@ -68,6 +81,12 @@ const BLOCK_BYTES: u64 = 4096;
 /// With less free space the archive stops growing, so that keys and proofs can still be stored.
 /// A disk under four times this size keeps a quarter free.
 const MIN_FREE_BYTES: u64 = 256 << 20;
+/// The same for inodes.
+const MIN_FREE_INODE_COUNT: u64 = 1024;
+/// With fewer free inodes the archive shrinks, because each store of another file needs one.
+const CRITICAL_FREE_INODE_COUNT: u64 = 32;
+/// Bounds the slots of a segment that was in use, after its first one.
+const MAX_SEGMENT_SLOT_COUNT: Slot = 2 * u64::BITS as Slot;
 /// A lack of free space removes no alert file while they take at most this: about 40,000 entries.
 const PROTECTED_ALERT_BYTES: u64 = 16 << 20;
 const MAX_ALERT_FILE_BYTES: u64 = 256 << 10;
@@ -84,12 +103,13 @@ impl Default for HistoryConfig {
 }
 
 impl Archive {
-    pub(super) fn new(disk: Arc<Disk>, config: HistoryConfig) -> Self {
+    pub(super) fn new(disk: Arc<Disk>, config: HistoryConfig, allowance_bytes: u64) -> Self {
         Self {
             disk,
-            max_bytes: u64::from(config.max_disk_mib) << 20,
+            max_bytes: (u64::from(config.max_disk_mib) << 20).saturating_add(allowance_bytes),
+            allowance_bytes,
             index: Mutex::default(),
-            max_removed_slot: AtomicU64::new(0),
+            retained_slot: AtomicU64::new(0),
         }
     }
 
@@ -130,8 +150,9 @@ impl Archive {
         Ok(added_file.expect("the update has run"))
     }
 
-    pub(crate) fn get_max_removed_slot(&self) -> Option<Slot> {
-        Some(self.max_removed_slot.load(Ordering::Relaxed)).filter(|slot| *slot > 0)
+    /// Filling an earlier slot, which the archive has removed for room, would remove a later one.
+    pub(crate) fn get_retained_slot(&self) -> Slot {
+        self.retained_slot.load(Ordering::Relaxed)
     }
 
     pub fn append_alerts(&self, lines: &[u8]) -> io::Result<()> {
@@ -171,12 +192,9 @@ impl Archive {
             Some(index) => index,
             None => guard.insert(Index::read(&self.disk.path)?),
         };
-        let space = rustix::fs::fstatvfs(&self.disk.directory)?;
-        let min_free_bytes = MIN_FREE_BYTES.min(space.f_blocks * space.f_frsize / 4);
-        let spare_bytes = (space.f_bavail * space.f_frsize).saturating_sub(min_free_bytes);
-        let available_bytes = index.used_bytes + spare_bytes;
+        let limits = self.compute_limits(index, &rustix::fs::fstatvfs(&self.disk.directory)?);
         let mut result = add_bytes(index);
-        let removed_files = index.take_excess_files(self.max_bytes, available_bytes);
+        let removed_files = index.take_excess_files(limits);
         for file in removed_files
             .iter()
             .filter(|file| file.first_slot.is_none())
@@ -187,11 +205,31 @@ impl Archive {
         // First, so that a crash hides no removal.
         result = result.and(self.store_losses(index));
         for file in removed_files {
-            (self.max_removed_slot).fetch_max(file.first_slot.unwrap_or(0), Ordering::Relaxed);
+            let slot_count = if file.is_filled {
+                1
+            } else {
+                MAX_SEGMENT_SLOT_COUNT
+            };
+            let end_slot = (file.first_slot).map_or(0, |slot| slot.saturating_add(slot_count));
+            self.retained_slot.fetch_max(end_slot, Ordering::Relaxed);
             let path = self.disk.path.join(file.to_string());
             result = result.and(ignore_not_found(fs::remove_file(path)));
         }
         result
+    }
+
+    fn compute_limits(&self, index: &Index, space: &StatVfs) -> Limits {
+        let min_free_bytes = MIN_FREE_BYTES.min(space.f_blocks * space.f_frsize / 4);
+        let spare_bytes = (space.f_bavail * space.f_frsize).saturating_sub(min_free_bytes);
+        Limits {
+            max_bytes: self.max_bytes,
+            available_bytes: (index.used_bytes + spare_bytes).max(self.allowance_bytes),
+            available_file_count: count_available_files(
+                index.files.len() as u64,
+                space.f_files,
+                space.f_favail,
+            ),
+        }
     }
 
     fn store_losses(&self, index: &mut Index) -> io::Result<()> {
@@ -218,36 +256,53 @@ impl Index {
         Ok(index)
     }
 
-    /// Returns the oldest files past `max_bytes`, and then those that the disk has no room for.
-    fn take_excess_files(&mut self, max_bytes: u64, available_bytes: u64) -> Vec<ArchiveFile> {
+    /// Returns the oldest files past `limits.max_bytes`, and those that the disk has no room for.
+    fn take_excess_files(&mut self, limits: Limits) -> Vec<ArchiveFile> {
+        let lacks_room = |used_bytes, file_count: usize| {
+            used_bytes > limits.available_bytes || file_count as u64 > limits.available_file_count
+        };
         let mut removed_files = Vec::new();
-        while self.used_bytes > max_bytes
-            && let Some((file, length)) = self.files.pop_front()
-        {
-            self.used_bytes -= round_to_blocks(length);
-            removed_files.push(file);
-        }
-        if self.used_bytes <= available_bytes {
+        if self.used_bytes <= limits.max_bytes && !lacks_room(self.used_bytes, self.files.len()) {
             return removed_files;
         }
         let alert_files = (self.files.iter()).filter(|(file, _)| file.first_slot.is_none());
         let mut alert_bytes: u64 = alert_files
             .map(|(_, length)| round_to_blocks(*length))
             .sum();
-        self.files.retain(|&(file, length)| {
+        for (file, length) in self.list_oldest_first() {
             let is_alert_file = file.first_slot.is_none();
-            if self.used_bytes <= available_bytes
-                || is_alert_file && alert_bytes <= PROTECTED_ALERT_BYTES
-            {
-                return true;
+            if self.used_bytes <= limits.max_bytes {
+                if !lacks_room(self.used_bytes, self.files.len() - removed_files.len()) {
+                    break;
+                } else if is_alert_file && alert_bytes <= PROTECTED_ALERT_BYTES {
+                    continue;
+                }
+                (self.warning)
+                    .print("the disk is nearly full, so the oldest history is removed early");
             }
-            (self.warning).print("the disk is nearly full, so the oldest history is removed early");
             self.used_bytes -= round_to_blocks(length);
             alert_bytes -= u64::from(is_alert_file) * round_to_blocks(length);
             removed_files.push(file);
-            false
-        });
+        }
+        let removed = BTreeSet::from_iter(&removed_files);
+        self.files.retain(|(file, _)| !removed.contains(file));
         removed_files
+    }
+
+    /// A filled segment precedes each other file from whose arrival on no earlier segment is held.
+    fn list_oldest_first(&self) -> Vec<(ArchiveFile, u64)> {
+        let mut filled = Vec::from_iter(self.files.iter().filter(|(file, _)| file.is_filled));
+        filled.sort_by_key(|(file, _)| file.first_slot);
+        let (mut files, mut min_slot) = (Vec::with_capacity(self.files.len()), Slot::MAX);
+        for entry in self.files.iter().rev().filter(|(file, _)| !file.is_filled) {
+            min_slot = min_slot.min(entry.0.first_slot.unwrap_or(Slot::MAX));
+            let take_later = || filled.pop_if(|(file, _)| file.first_slot > Some(min_slot));
+            files.extend(std::iter::from_fn(take_later));
+            files.push(*entry);
+        }
+        files.extend(filled.into_iter().rev());
+        files.reverse();
+        files
     }
 
     fn number_file(&self, first_slot: Option<Slot>) -> ArchiveFile {
@@ -261,7 +316,7 @@ impl Index {
     fn add_file(&mut self, file: ArchiveFile, length: u64) {
         self.next_number = file.number.saturating_add(1);
         self.used_bytes += round_to_blocks(length);
-        self.files.push_back((file, length));
+        self.files.push((file, length));
     }
 
     /// Returns the index in `files` of the alert file that takes the next lines.
@@ -315,13 +370,39 @@ pub(crate) fn visit_log_lines(directory: &Path, mut visit: impl FnMut(&[u8])) ->
     Ok(())
 }
 
-fn round_to_blocks(length: u64) -> u64 {
+/// Returns how many files an archive of `file_count` may have. btrfs and FAT report no inodes.
+fn count_available_files(file_count: u64, inode_count: u64, free_inode_count: u64) -> u64 {
+    if inode_count == 0 {
+        return u64::MAX;
+    }
+    let [min_count, critical_count] =
+        [MIN_FREE_INODE_COUNT, CRITICAL_FREE_INODE_COUNT].map(|count| count.min(inode_count / 4));
+    (file_count.saturating_add(free_inode_count.saturating_sub(min_count)))
+        .saturating_sub(critical_count.saturating_sub(free_inode_count))
+}
+
+pub(super) fn round_to_blocks(length: u64) -> u64 {
     length.next_multiple_of(BLOCK_BYTES)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const NO_LIMITS: Limits = Limits {
+        max_bytes: u64::MAX,
+        available_bytes: u64::MAX,
+        available_file_count: u64::MAX,
+    };
+
+    fn take_names(index: &mut Index, limits: Limits) -> Vec<String> {
+        Vec::from_iter(
+            index
+                .take_excess_files(limits)
+                .iter()
+                .map(ArchiveFile::to_string),
+        )
+    }
 
     #[test]
     fn lack_of_free_space_removes_segments_and_spares_the_newest_alerts() {
@@ -334,10 +415,72 @@ mod tests {
         ] {
             index.add_file(index.number_file(first_slot), length);
         }
-        assert_eq!(index.take_excess_files(u64::MAX, index.used_bytes), []);
-        let removed_files = index.take_excess_files(u64::MAX, 0);
-        let names = Vec::from_iter(removed_files.iter().map(ArchiveFile::to_string));
-        assert_eq!(names, ["archive-0-alerts", "archive-2-20"]);
+        let limit_bytes = |available_bytes| Limits {
+            available_bytes,
+            ..NO_LIMITS
+        };
+        assert_eq!(index.take_excess_files(limit_bytes(index.used_bytes)), []);
+        assert_eq!(
+            take_names(&mut index, limit_bytes(0)),
+            ["archive-0-alerts", "archive-2-20"]
+        );
         assert_eq!(index.used_bytes, PROTECTED_ALERT_BYTES);
+    }
+
+    #[test]
+    fn filled_segments_are_removed_by_slot_among_the_others() {
+        let mut index = Index::default();
+        for name in [
+            "0-80-filled",
+            "1-60-filled",
+            "2-9000",
+            "3-20-filled",
+            "4-40",
+            "5-100",
+        ] {
+            index.add_file(
+                ArchiveFile::parse_name(&format!("{PREFIX}{name}")).unwrap(),
+                1,
+            );
+        }
+        let names = take_names(
+            &mut index,
+            Limits {
+                max_bytes: 0,
+                ..NO_LIMITS
+            },
+        );
+        let expected = [
+            "3-20-filled",
+            "2-9000",
+            "4-40",
+            "1-60-filled",
+            "0-80-filled",
+            "5-100",
+        ];
+        assert_eq!(names, expected.map(|name| format!("{PREFIX}{name}")));
+    }
+
+    #[test]
+    fn lack_of_inodes_stops_the_growth_and_then_frees_some() {
+        for (inode_count, free_count, expected_count) in [
+            (0, 0, 100),
+            (65_536, 1025, 100),
+            (65_536, 240, 99),
+            (65_536, 0, 67),
+        ] {
+            let mut index = Index::default();
+            (0..100).for_each(|slot| index.add_file(index.number_file(Some(slot)), 1));
+            let available_file_count = count_available_files(99, inode_count, free_count);
+            index.take_excess_files(Limits {
+                available_file_count,
+                ..NO_LIMITS
+            });
+            assert_eq!(
+                index.files.len(),
+                expected_count,
+                "{free_count} of {inode_count}"
+            );
+        }
     }
 }

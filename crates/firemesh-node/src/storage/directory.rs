@@ -1,6 +1,6 @@
 //! The layout, version and lock of a state directory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::io::Write;
@@ -10,9 +10,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use firemesh_log::Roster;
+use firemesh_log::archive::FILE_HEADER;
 use firemesh_proto::{StateFile, StoredState};
 use firemesh_types::PictureEntry;
 
+use super::allowance::{MIN_ARCHIVING_VERSION, measure_allowance, read_allowance, store_allowance};
 use super::archive::{Archive, HistoryConfig};
 use super::counter::{COUNTER_FILE_NAME, CounterFile};
 use super::disk::{Disk, DiskObserver, ignore_not_found, list_files, read_file_instance_id};
@@ -27,6 +29,9 @@ pub struct StateDirectory {
     pub(super) disk: Arc<Disk>,
     archive: Option<Arc<Archive>>,
     appended_files: BTreeSet<StateFile>,
+    /// The files whose last append failed, each with its length before that append.
+    intact_lengths: BTreeMap<StateFile, u64>,
+    allowance_bytes: u64,
     /// Of the records or the heads at the start, whichever is longer.
     boot_file_length: usize,
 }
@@ -38,7 +43,7 @@ pub struct OpenedState {
     pub stored: StoredState,
 }
 
-const VERSION_FILE_NAME: &str = "version";
+pub(super) const VERSION_FILE_NAME: &str = "version";
 const VERSION_PREFIX: &str = "firemesh state ";
 /// A release that wrote 1 would take the proofs, heads and history of 2 for damage. One that wrote 2
 /// would do so with the heads and history of 3, and hide its emergencies and zones. One that wrote 3
@@ -111,7 +116,19 @@ impl StateDirectory {
             return archive.append_alerts(&encode_message_lines(bytes));
         }
         self.appended_files.insert(file);
-        self.disk.append_to_file(&format_file_name(file), bytes)
+        let (name, mut header) = (format_file_name(file), &[][..]);
+        // Nothing behind a torn entry can be read, and a segment's first append has its header.
+        if let Some(&length) = self.intact_lengths.get(&file) {
+            self.disk.truncate_file(&name, length)?;
+            if length == 0 && matches!(file, StateFile::History(_)) {
+                header = &FILE_HEADER;
+            }
+        }
+        self.intact_lengths
+            .insert(file, self.disk.read_length(&name)?);
+        self.disk.append_to_file(&name, &[header, bytes].concat())?;
+        self.intact_lengths.remove(&file);
+        Ok(())
     }
 
     /// A missing file is empty.
@@ -121,11 +138,16 @@ impl StateDirectory {
 
     /// From now on, a removed history segment moves to the returned archive.
     pub fn open_archive(&mut self, config: HistoryConfig) -> Arc<Archive> {
-        let archive = Arc::new(Archive::new(Arc::clone(&self.disk), config));
+        let archive = Arc::new(Archive::new(
+            Arc::clone(&self.disk),
+            config,
+            self.allowance_bytes,
+        ));
         Arc::clone(self.archive.insert(archive))
     }
 
-    pub fn remove_file(&self, file: StateFile) -> io::Result<()> {
+    pub fn remove_file(&mut self, file: StateFile) -> io::Result<()> {
+        self.intact_lengths.remove(&file);
         let path = self.disk.path.join(format_file_name(file));
         let archive_result = match (file, &self.archive) {
             (StateFile::History(first_slot), Some(archive)) => {
@@ -157,7 +179,7 @@ impl StateDirectory {
             directory,
             observer,
         });
-        check_version(&disk)?;
+        let allowance_bytes = upgrade_version(&disk)?;
         let (counter, counter_bytes) = CounterFile::open(Arc::clone(&disk));
         let load_file = |file| disk.read_boot_file(&format_file_name(file));
         let stored = StoredState {
@@ -172,6 +194,8 @@ impl StateDirectory {
             disk,
             archive: None,
             appended_files: BTreeSet::new(),
+            intact_lengths: BTreeMap::new(),
+            allowance_bytes,
             boot_file_length: stored.records.len().max(stored.heads.len()),
         };
         Ok(OpenedState {
@@ -182,7 +206,9 @@ impl StateDirectory {
     }
 }
 
-fn check_version(disk: &Disk) -> anyhow::Result<()> {
+/// Returns the archive's allowance in bytes.
+fn upgrade_version(disk: &Disk) -> anyhow::Result<u64> {
+    let mut allowance_bytes = read_allowance(disk);
     let version = disk.read_boot_file(VERSION_FILE_NAME);
     let number = (str::from_utf8(&version).ok()).and_then(|text| {
         text.trim_end()
@@ -198,7 +224,7 @@ fn check_version(disk: &Disk) -> anyhow::Result<()> {
         // A missing or damaged file counts as version 1, because each other file has a version too.
         let text = format!("{VERSION_PREFIX}{VERSION}\n");
         // The file's inode is the directory's instance id, so an upgrade writes it in place.
-        let result = match number {
+        let store_version = |()| match number {
             Some(_) => fs::File::options()
                 .write(true)
                 .open(disk.path.join(VERSION_FILE_NAME))
@@ -208,14 +234,22 @@ fn check_version(disk: &Disk) -> anyhow::Result<()> {
                 }),
             None => disk.replace_file(VERSION_FILE_NAME, text.as_bytes()),
         };
-        if let Err(error) = result {
+        let mut result = Ok(());
+        if allowance_bytes == 0 && number.is_none_or(|number| number < MIN_ARCHIVING_VERSION) {
+            allowance_bytes = measure_allowance(disk)?;
+            // If this fails, the old version makes the next start measure again.
+            if allowance_bytes > 0 {
+                result = store_allowance(disk, allowance_bytes);
+            }
+        }
+        if let Err(error) = result.and_then(store_version) {
             print_warning(format_args!(
                 "cannot write to {}: {error}",
                 disk.path.display()
             ));
         }
     }
-    Ok(())
+    Ok(allowance_bytes)
 }
 
 pub(crate) fn list_history_segments(path: &Path) -> io::Result<Vec<u64>> {

@@ -96,6 +96,16 @@ impl Disk {
         self.report_step(DiskStep::Written(name))
     }
 
+    /// A missing file is empty.
+    pub fn read_length(&self, name: &str) -> io::Result<u64> {
+        ignore_not_found(fs::metadata(self.path.join(name)).map(|metadata| metadata.len()))
+    }
+
+    pub fn truncate_file(&self, name: &str, length: u64) -> io::Result<()> {
+        let file = self.open_file(name, &mut File::options());
+        ignore_not_found(file.and_then(|file| file.set_len(length)))
+    }
+
     pub fn open_file(&self, name: &str, options: &mut OpenOptions) -> io::Result<File> {
         options
             .write(true)

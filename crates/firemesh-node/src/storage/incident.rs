@@ -10,7 +10,7 @@ use firemesh_proto::StateFile;
 
 use super::alert_losses::ALERT_LOSSES_FILE_NAME;
 use super::archive::PREFIX as ARCHIVE_PREFIX;
-use super::directory::{HISTORY_PREFIX, format_file_name};
+use super::directory::{HISTORY_PREFIX, VERSION_FILE_NAME, format_file_name};
 use super::disk::{Disk, ignore_not_found, list_files};
 use super::reserve::release_reserve;
 use super::retired_units::RETIRED_UNITS_FILE_NAME;
@@ -18,6 +18,8 @@ use crate::warning::print_warning;
 
 /// Holds the authority's public key and its hash.
 const INCIDENT_FILE_NAME: &str = "incident";
+const SUBDIRECTORY_PREFIX: &str = "incident-";
+const SUBDIRECTORY_ID_BYTES: usize = 8;
 /// For the files of another incident in a directory that does not name it.
 const UNKNOWN_SUBDIRECTORY_NAME: &str = "incident-unknown";
 
@@ -74,10 +76,23 @@ pub(crate) fn read_authority_key(state_directory: &Path) -> Option<[u8; 32]> {
     (bytes.split_first_chunk()).and_then(|(key, hash)| (blake3::hash(key) == *hash).then_some(*key))
 }
 
+/// Returns whether `directory` has the name that a node gives to the files of another authority.
+pub(crate) fn is_set_aside_for_another(directory: &Path, authority_public_key: &[u8; 32]) -> bool {
+    let name = directory.file_name().and_then(|name| name.to_str());
+    let id = name.and_then(|name| hex::decode(name.strip_prefix(SUBDIRECTORY_PREFIX)?).ok());
+    id.is_some_and(|id| id.len() == SUBDIRECTORY_ID_BYTES && !authority_public_key.starts_with(&id))
+}
+
+/// Returns whether `directory` has any file that a node writes.
+pub(crate) fn has_state_file(directory: &Path) -> io::Result<bool> {
+    let is_state_file = |name: &str| name == VERSION_FILE_NAME || is_incident_file(name);
+    Ok(!list_files(directory, |name| is_state_file(name).then_some(()))?.is_empty())
+}
+
 fn get_subdirectory(state_directory: &Path, authority_public_key: &[u8; 32]) -> PathBuf {
     state_directory.join(format!(
-        "incident-{}",
-        hex::encode(&authority_public_key[..8])
+        "{SUBDIRECTORY_PREFIX}{}",
+        hex::encode(&authority_public_key[..SUBDIRECTORY_ID_BYTES])
     ))
 }
 

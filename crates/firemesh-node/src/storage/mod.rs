@@ -1,6 +1,7 @@
 //! The state directory, and the threads that keep its I/O off the protocol thread.
 
 mod alert_losses;
+mod allowance;
 mod archive;
 mod counter;
 mod directory;
@@ -22,7 +23,7 @@ pub(crate) use directory::{format_file_name, list_history_segments, parse_segmen
 pub use disk::{DiskObserver, DiskStep};
 pub(crate) use disk::{ignore_not_found, read_file_instance_id};
 pub use incident::VerifyContents;
-pub(crate) use incident::read_authority_key;
+pub(crate) use incident::{has_state_file, is_set_aside_for_another, read_authority_key};
 pub use message_log::{LogPosition, LoggedMessages};
 pub(crate) use message_log::{
     encode_filled_message_line, is_message_line, read_message_log, read_signed_messages,

@@ -90,13 +90,20 @@ impl DiskQueue {
         if let DiskRequest::Store(_) = request {
             *self.open_store_counts.entry(file).or_default() += 1;
         }
+        let previous = self.pending.iter_mut().rfind(|entry| entry.file == file);
         if let DiskRequest::Append(bytes) = &request {
-            if self.pending_append_bytes + bytes.len() > MAX_PENDING_APPEND_BYTES {
+            let used_bytes = match (file, previous.as_ref().map(|entry| &entry.request)) {
+                // Positions do not displace messages.
+                (StateFile::MessageLog, Some(DiskRequest::Append(pending))) => pending.len(),
+                (_, Some(DiskRequest::Append(_))) => self.pending_append_bytes,
+                // It may have the header, without which a segment's later entries cannot be read.
+                _ => 0,
+            };
+            if used_bytes + bytes.len() > MAX_PENDING_APPEND_BYTES {
                 return;
             }
             self.pending_append_bytes += bytes.len();
         }
-        let previous = self.pending.iter_mut().rfind(|entry| entry.file == file);
         let unmerged = match previous {
             Some(entry) => entry.merge_request(request),
             None => Some(request),
@@ -264,6 +271,18 @@ mod tests {
         }
         queue.expire_waiters(deadline);
         assert_eq!(outcomes.try_recv(), Ok(false));
+    }
+
+    #[test]
+    fn full_queue_keeps_the_start_of_a_segment_and_the_messages() {
+        let mut queue = DiskQueue::start("test", |_| {}, |_, _| Ok(Vec::new())).unwrap();
+        let filler = DiskRequest::Append(vec![0; MAX_PENDING_APPEND_BYTES]);
+        queue.push_request(StateFile::History(1), filler);
+        for file in [StateFile::History(2), StateFile::MessageLog].repeat(2) {
+            queue.push_request(file, DiskRequest::Append(vec![2]));
+        }
+        let counts = queue.pending.iter().map(|entry| entry.request_count);
+        assert_eq!(Vec::from_iter(counts), [1, 1, 2]);
     }
 
     #[test]

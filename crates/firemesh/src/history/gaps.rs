@@ -8,7 +8,7 @@ use firemesh_node::storage::LostEntries;
 use firemesh_types::UnixMs;
 
 /// A node that signs or receives begins a history segment every 10 s.
-pub const MAX_SEGMENT_INTERVAL_MS: UnixMs = 20_000;
+const MAX_SEGMENT_INTERVAL_MS: UnixMs = 20_000;
 /// The others are only counted.
 const MAX_PRINTED_GAP_COUNT: usize = 20;
 
@@ -20,6 +20,29 @@ pub fn find_gaps(
     let times_ms = Vec::from_iter(times_ms);
     let intervals = times_ms.array_windows().copied();
     Vec::from_iter(intervals.filter(|gap| compute_length_ms(gap) > max_interval_ms))
+}
+
+/// Returns the times from `start_ms` to `end_ms` in which the node began no segment, also those
+/// before the first and after the last of the ascending `segment_times_ms`.
+pub fn find_idle_gaps(
+    segment_times_ms: &[UnixMs],
+    start_ms: Option<UnixMs>,
+    end_ms: Option<UnixMs>,
+) -> Vec<[UnixMs; 2]> {
+    let range = start_ms.unwrap_or(UnixMs::MIN)..=end_ms.unwrap_or(UnixMs::MAX);
+    let (Some(&first_ms), Some(&last_ms)) = (segment_times_ms.first(), segment_times_ms.last())
+    else {
+        return Vec::from_iter(start_ms.zip(end_ms).map(Into::into));
+    };
+    // A range that ends before the first start is a gap, however short it is.
+    let leading_gap = (start_ms.map(|start_ms| [start_ms, first_ms]))
+        .filter(|gap| compute_length_ms(gap) > MAX_POSITION_INTERVAL_MS || *range.end() < first_ms);
+    let times_ms = segment_times_ms.iter().copied();
+    let times_ms = times_ms.chain(end_ms.filter(|end_ms| *end_ms > last_ms));
+    let gaps = leading_gap
+        .into_iter()
+        .chain(find_gaps(times_ms, MAX_SEGMENT_INTERVAL_MS));
+    Vec::from_iter(gaps.filter(|gap| overlaps(*gap, &range)))
 }
 
 /// Prints the longest gaps, in the order of time.
@@ -53,7 +76,7 @@ pub fn print_lost_entries(
     is_selected
 }
 
-pub fn overlaps([from_ms, to_ms]: [UnixMs; 2], times_ms: &RangeInclusive<UnixMs>) -> bool {
+fn overlaps([from_ms, to_ms]: [UnixMs; 2], times_ms: &RangeInclusive<UnixMs>) -> bool {
     from_ms <= *times_ms.end() && *times_ms.start() <= to_ms
 }
 

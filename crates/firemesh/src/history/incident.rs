@@ -5,7 +5,7 @@ use std::io::{self, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use firemesh_interop::time::try_format_time;
 use firemesh_node::api::to_variant_name;
 use firemesh_node::config::NodeConfig;
@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use super::formats::write_csv;
 use super::gaps::{compute_length_ms, describe_times};
-use crate::io::ignore_broken_pipe;
+use crate::io::{create_complete_file, find_new_parent, ignore_broken_pipe};
 use crate::proof::parse_public_key;
 
 const GAP_COLUMNS: &str = "callsign,id,from,to,duration_s,cause";
@@ -74,27 +74,22 @@ pub fn run_incident_command(command: IncidentCommand) -> anyhow::Result<ExitCode
     }
 }
 
-/// It only copies, because the node has verified all of it, and may be a slow device. The file appears only when it is complete and on the disk.
+/// It only copies, because the node has verified all of it, and may be a slow device.
 fn export_incident(config: &NodeConfig, path: &Path) -> anyhow::Result<ExitCode> {
     let (identity, roster) = read_identity_and_roster(&config.identity_file, &config.roster_file)?;
-    let describe_error = || format!("cannot create {}", path.display());
-    let mut file =
-        tempfile::NamedTempFile::new_in(find_new_parent(path)?).with_context(describe_error)?;
-    let (state_directory, mut output) = (&config.state_directory, BufWriter::new(&mut file));
-    let digest = (write_export(state_directory, &roster, &identity, &mut output))
-        .and_then(|digest| output.flush().map(|()| digest))
-        .with_context(|| {
-            format!(
-                "cannot export {} to {}",
-                state_directory.display(),
-                path.display()
-            )
-        })?;
-    drop(output);
-    file.as_file().sync_all().with_context(describe_error)?;
-    // Unlike a link, this works on the FAT of a memory stick.
-    file.persist(path).with_context(describe_error)?;
-    File::open(find_parent(path))?.sync_all()?;
+    let state_directory = &config.state_directory;
+    let digest = create_complete_file(path, 0o600, |file| {
+        let mut output = BufWriter::new(file);
+        let digest = write_export(state_directory, &roster, &identity, &mut output)?;
+        output.flush().map(|()| digest)
+    })
+    .with_context(|| {
+        format!(
+            "cannot export {} to {}",
+            state_directory.display(),
+            path.display()
+        )
+    })?;
     let [authority, digest] = [roster.incident.authority_public_key, digest].map(hex::encode);
     writeln!(
         io::stdout(),
@@ -102,15 +97,6 @@ fn export_incident(config: &NodeConfig, path: &Path) -> anyhow::Result<ExitCode>
     )?;
     eprintln!("`firemesh incident verify` checks the file, and lists its gaps.");
     Ok(ExitCode::SUCCESS)
-}
-
-fn find_parent(path: &Path) -> &Path {
-    (path.parent().filter(|parent| *parent != "")).unwrap_or(Path::new("."))
-}
-
-fn find_new_parent(path: &Path) -> anyhow::Result<&Path> {
-    ensure!(!path.exists(), "{} exists already", path.display());
-    Ok(find_parent(path))
 }
 
 fn verify_incident(
@@ -157,7 +143,7 @@ fn write_gaps(path: &Path, units: &[UnitReport]) -> io::Result<()> {
             cause: gap.cause,
         })
     });
-    write_csv(GAP_COLUMNS, rows, &mut File::create_new(path)?)
+    create_complete_file(path, 0o666, |file| write_csv(GAP_COLUMNS, rows, file))
 }
 
 fn print_report(report: &ExportReport, authority: &[u8; 32], is_authentic: bool) -> io::Result<()> {

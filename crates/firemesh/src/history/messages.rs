@@ -60,8 +60,7 @@ pub fn list_message_rows(
     );
     let mut rows = Vec::new();
     for (time_ms, message) in messages {
-        // A message from a time when no clock was known may lie in any range.
-        if (time_ms.or(message.time_ms)).is_some_and(|time_ms| !times_ms.contains(&time_ms)) {
+        if !is_in_range(*time_ms, message.time_ms, times_ms) {
             continue;
         }
         let body = &message.body;
@@ -105,6 +104,22 @@ pub fn list_message_rows(
     rows
 }
 
+/// A message belongs to the time of its signature, and to the time at which it arrived. An undated
+/// one may have been signed at any time before it arrived.
+fn is_in_range(
+    shown_ms: Option<UnixMs>,
+    signed_ms: Option<UnixMs>,
+    times_ms: &RangeInclusive<UnixMs>,
+) -> bool {
+    match signed_ms {
+        Some(signed_ms) => [signed_ms]
+            .iter()
+            .chain(&shown_ms)
+            .any(|time_ms| times_ms.contains(time_ms)),
+        None => shown_ms.is_none_or(|shown_ms| shown_ms >= *times_ms.start()),
+    }
+}
+
 /// Returns the kind, the state and the units of each row. A tally has a row for each state.
 fn describe_body(body: &MessageBody) -> Vec<(&'static str, Option<String>, Vec<UnitId>)> {
     let list_units = |units: &UnitSet| Vec::from_iter(units.iter());
@@ -133,4 +148,25 @@ fn describe_body(body: &MessageBody) -> Vec<(&'static str, Option<String>, Vec<U
                 .collect();
         }
     }]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn message_is_selected_by_either_of_its_times() {
+        for (shown_ms, signed_ms, expected) in [
+            (Some(90), Some(15), true),
+            (Some(15), Some(5), true),
+            (None, Some(15), true),
+            (Some(90), None, true),
+            (None, None, true),
+            (Some(5), None, false),
+            (Some(90), Some(80), false),
+        ] {
+            let is_selected = is_in_range(shown_ms, signed_ms, &(10..=20));
+            assert_eq!(is_selected, expected, "{shown_ms:?} {signed_ms:?}");
+        }
+    }
 }

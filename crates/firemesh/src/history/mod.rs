@@ -5,7 +5,7 @@ mod gaps;
 mod incident;
 mod messages;
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, BufWriter, Write};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -25,12 +25,11 @@ use jiff::SignedDuration;
 
 use self::formats::{AlertRow, Format, PositionRow};
 use self::gaps::{
-    MAX_POSITION_INTERVAL_MS, MAX_SEGMENT_INTERVAL_MS, find_gaps, overlaps, print_gaps,
-    print_lost_entries,
+    MAX_POSITION_INTERVAL_MS, find_gaps, find_idle_gaps, print_gaps, print_lost_entries,
 };
 pub use self::incident::{IncidentCommand, run_incident_command};
 use self::messages::list_message_rows;
-use crate::io::ignore_broken_pipe;
+use crate::io::{create_complete_file, ignore_broken_pipe};
 use crate::unit_name::find_unit;
 
 #[derive(clap::Args)]
@@ -83,8 +82,8 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
     let roster = fs::read(&roster_file).with_context(describe_roster_error)?;
     let roster = Roster::decode(&roster).with_context(describe_roster_error)?;
     let describe_state_error = || format!("cannot read {}", state_directory.display());
-    let mut reader =
-        HistoryReader::open(&state_directory, &roster).with_context(describe_state_error)?;
+    let mut reader = HistoryReader::open_checked(&state_directory, &roster)
+        .with_context(describe_state_error)?;
     reader.includes_abandoned = arguments.include_abandoned;
     let resolve_time = |argument, default_ms| match argument {
         None => Ok(default_ms),
@@ -96,6 +95,15 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
     let times_ms =
         resolve_time(arguments.from, UnixMs::MIN)?..=resolve_time(arguments.to, UnixMs::MAX)?;
     ensure!(!times_ms.is_empty(), "--from is later than --to");
+    // The files of an extraction have its own time.
+    let present_ms = match arguments.extracted {
+        Some(_) => reader.get_end_time_ms(),
+        None => reader
+            .estimate_present_ms()
+            .with_context(describe_state_error)?,
+    };
+    let start_ms = arguments.from.map(|_| *times_ms.start());
+    let end_ms = (arguments.to.map(|_| *times_ms.end())).or(present_ms);
     let units = reader.list_units();
     let find_profile = |name| {
         find_unit(
@@ -106,8 +114,6 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
     let unit = arguments.unit.as_deref().map(find_profile).transpose()?;
 
     if let Some(unit) = unit.filter(|_| !arguments.alerts && !arguments.messages) {
-        let start_ms = arguments.from.map(|_| *times_ms.start());
-        let end_ms = (arguments.to.map(|_| *times_ms.end())).or(reader.get_end_time_ms());
         let query = PositionQuery {
             unit: unit.unit,
             times_ms,
@@ -177,8 +183,11 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
     };
     let segment_times_ms =
         (reader.list_segment_times_ms(UnixMs::MAX)).with_context(describe_state_error)?;
-    let mut idle_gaps = find_gaps(segment_times_ms, MAX_SEGMENT_INTERVAL_MS);
-    idle_gaps.retain(|gap| overlaps(*gap, &times_ms));
+    // Filled positions may be older than the node's first start.
+    let start_ms = start_ms.or(reader
+        .find_start_time_ms()
+        .with_context(describe_state_error)?);
+    let idle_gaps = find_idle_gaps(&segment_times_ms, start_ms, end_ms);
     print_gaps(
         idle_gaps,
         "the node was off or stored no position for most of the time",
@@ -221,7 +230,7 @@ fn write_output(
         write(format, &mut output).and_then(|()| output.flush())
     };
     match &arguments.output {
-        Some(path) => (File::create_new(path).and_then(|mut file| write_buffered(&mut file)))
+        Some(path) => create_complete_file(path, 0o666, |file| write_buffered(file))
             .with_context(|| format!("cannot create {}", path.display())),
         None => Ok(ignore_broken_pipe(write_buffered(
             &mut io::stdout().lock(),

@@ -3,6 +3,7 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use firemesh_log::{Roster, decode_bundle, encode_bundle};
 use firemesh_node::history::HistoryReader;
@@ -180,7 +181,7 @@ fn state_of_version_1_is_exported_whole_with_its_proof() {
     );
     let positions = run_history(directory, "0 --extracted files");
     assert_eq!(crate::read_rows(&positions).len(), 53);
-    assert_eq!(positions, run_history(directory, "0"));
+    assert_eq!(positions.stdout, run_history(directory, "0").stdout);
 }
 
 #[test]
@@ -232,4 +233,44 @@ fn silence_before_the_last_alert_is_a_gap() {
         gaps.iter().all(|gap| gap.ends_with(",30,no_update")),
         "{gaps:?}"
     );
+}
+
+#[test]
+fn time_since_the_last_stored_position_is_a_gap() {
+    let directory = create_history(|_| {});
+    let directory = directory.path();
+    let last_segment = directory.join(format!("state/history-{}", FIRST_SLOT + 580));
+    set_modification_time(&last_segment, SystemTime::now() - Duration::from_secs(600));
+    let (code, text, gaps) = export_and_verify(directory);
+    assert!(code == 0 && gaps.len() == 3, "{text}");
+    assert!(gaps[1].starts_with("Crew 1,1,2027-08-11T16:04:59.500Z,2027-08-11T16:1"));
+    for arguments in ["0", "--alerts"] {
+        let output = run_history(directory, arguments);
+        assert!(
+            get_stderr(&output).contains("to 2027-08-11T16:1"),
+            "{output:?}"
+        );
+    }
+}
+
+#[test]
+fn directory_of_no_node_or_of_another_incident_is_refused() {
+    let directory = create_history(|_| {});
+    let directory = directory.path();
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../firemesh-node/tests/fixtures/v1");
+    let set_aside = directory.join("incident-0011223344556677");
+    fs::rename(directory.join("state"), &set_aside).unwrap();
+    for (path, expected) in [
+        (directory.to_owned(), "not a state directory"),
+        (fixture.join("state"), "another incident"),
+        (set_aside, "another incident"),
+    ] {
+        let config = format!("state_directory = {path:?}\nradio.udp = {{}}");
+        fs::write(directory.join("node.toml"), config).unwrap();
+        for arguments in ["incident export --output incident.fmx", "history --alerts"] {
+            let output = run_firemesh(directory, arguments);
+            assert_eq!(output.status.code(), Some(2), "{path:?}");
+            assert!(get_stderr(&output).contains(expected), "{output:?}");
+        }
+    }
 }

@@ -37,6 +37,7 @@ fn start_filler(directory: &Path, hour_count: u16, config: HistoryConfig) -> Fil
 fn create_view() -> NodeView {
     NodeView {
         time_ms: Some(FIRST_SLOT as i64 * 500 + 330_000),
+        is_hub: true,
         ..NodeView::default()
     }
 }
@@ -162,6 +163,7 @@ fn full_archive_is_not_refilled_with_what_it_removes() {
     });
     // Of 95. A second window may have been requested before the first removal.
     assert!([10, 20].contains(&status.bundle_count), "{status:?}");
+    assert!(status.retained_from_ms > Some(FIRST_SLOT as i64 * 500 + 180_000));
 }
 
 /// Returns a post, a hub with the same gap and a gateway without it, none of them connected.
@@ -205,6 +207,40 @@ fn post_is_no_longer_complete_once_a_gateway_connects_to_its_hub() {
         poll_filler(&mut fillers, 1);
         thread::sleep(Duration::from_millis(1));
     }
+    let (status, _) = run_fillers(&mut fillers, |status| status.is_complete);
+    assert_eq!(status.bundle_count, 95);
+}
+
+#[test]
+fn post_is_not_complete_behind_a_hub_that_does_not_fill() {
+    let (_directories, mut fillers) = start_chain();
+    fillers[1].set_hour_count(0);
+    (0..2).for_each(|index| connect_fillers(&mut fillers, index));
+    for _ in 0..500 {
+        (0..3).for_each(|index| _ = poll_filler(&mut fillers, index));
+        assert!(!fillers[0].get_status(&create_view()).unwrap().is_complete);
+        thread::sleep(Duration::from_millis(1));
+    }
+    fillers[1].set_hour_count(1);
+    let (status, _) = run_fillers(&mut fillers, |status| status.is_complete);
+    assert_eq!(status.bundle_count, 95);
+}
+
+#[test]
+fn window_that_the_peer_failed_to_read_is_fetched_later() {
+    let (post, gateway) = (create_post(), create_history(|_| {}));
+    let mut fillers = [(&post, 1), (&gateway, 0)].map(|(directory, hour_count)| {
+        start_filler(directory.path(), hour_count, HistoryConfig::default())
+    });
+    connect_fillers(&mut fillers, 0);
+    run_fillers(&mut fillers, |status| status.pending_window_count > 0);
+    // A link to itself cannot be opened, even by root.
+    let path = (gateway.path()).join(format!("state/archive-11-{}", FIRST_SLOT + 220));
+    let saved_path = gateway.path().join("saved");
+    fs::rename(&path, &saved_path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    run_fillers(&mut fillers, |status| status.invalid_count > 0);
+    fs::rename(saved_path, path).unwrap();
     let (status, _) = run_fillers(&mut fillers, |status| status.is_complete);
     assert_eq!(status.bundle_count, 95);
 }

@@ -94,6 +94,27 @@ fn alert_export_lists_the_times_when_the_node_was_off() {
 }
 
 #[test]
+fn alert_export_lists_the_times_before_the_first_start_and_after_the_last_stop() {
+    let directory = create_history(|_| {});
+    for (from, to, expected) in [
+        (
+            "15:59:30",
+            "15:59:35",
+            "from 15:59:30.000Z to 16:00:00.000Z (30 s)",
+        ),
+        (
+            "16:04:00",
+            "16:06:00",
+            "from 16:04:50.000Z to 16:06:00.000Z (70 s)",
+        ),
+    ] {
+        let arguments = format!("--alerts --from 2027-08-11T{from}Z --to 2027-08-11T{to}Z");
+        let (_, gaps) = list_gap_lines(directory.path(), &arguments);
+        assert!(gaps.len() == 1 && gaps[0].ends_with(expected), "{gaps:?}");
+    }
+}
+
+#[test]
 fn alert_export_fails_for_a_range_whose_entries_were_removed() {
     let directory = create_history(|_| {});
     let directory = directory.path();
@@ -109,10 +130,9 @@ fn alert_export_fails_for_a_range_whose_entries_were_removed() {
     log_alert(directory, 1, None, (280, "Crew 1")).unwrap();
     assert_eq!(read_rows(&run_history(directory, "--alerts")).len(), 1);
     assert_eq!(list_gap_lines(directory, "--alerts"), (0, expected.clone()));
-    assert_eq!(
-        list_gap_lines(directory, "--alerts --from 1h"),
-        (1, expected)
-    );
+    let (status, gaps) = list_gap_lines(directory, "--alerts --from 1h");
+    assert!(gaps[0].starts_with("the node was off"), "{gaps:?}");
+    assert_eq!((status, &gaps[1..]), (1, &expected[..]));
     assert_eq!(list_gap_lines(directory, "--alerts --from 1m"), (0, vec![]));
 }
 

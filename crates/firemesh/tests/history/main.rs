@@ -269,6 +269,12 @@ fn consistent_log_without_a_valid_signature_yields_nothing() {
             *signature = *first.last_chunk().unwrap();
         }
     });
+    // Without the file that a node writes, such a history counts as another incident's.
+    let key = export::read_roster(directory.path())
+        .incident
+        .authority_public_key;
+    let contents = [key, blake3::hash(&key).into()].concat();
+    fs::write(directory.path().join("state/incident"), contents).unwrap();
     let output = run_history(directory.path(), "0");
     assert_eq!(list_exported_seconds(&output), [0]);
     assert!(get_stderr(&output).contains("invalid signature were left out: 299"));

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::time::{Duration, SystemTime};
 
 use firemesh_log::*;
 use firemesh_types::{Fix, Report, Slot, UnitKind, UpdateHash};
@@ -114,8 +115,15 @@ pub fn write_segments(directory: &Path, seconds: &[Vec<Vec<u8>>]) {
             true => format!("archive-{index}-{slot}"),
             false => format!("history-{slot}"),
         };
-        fs::write(state_directory.join(name), file).unwrap();
+        let path = state_directory.join(name);
+        fs::write(&path, file).unwrap();
+        // The history stays current however long the test takes.
+        set_modification_time(&path, SystemTime::now() + Duration::from_secs(3600));
     }
+}
+
+pub fn set_modification_time(path: &Path, time: SystemTime) {
+    fs::File::open(path).unwrap().set_modified(time).unwrap();
 }
 
 pub fn run_history(directory: &Path, arguments: &str) -> Output {

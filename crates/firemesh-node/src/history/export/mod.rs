@@ -42,7 +42,7 @@ enum Section<'a> {
         /// The exporter's, as a record.
         #[serde(with = "serde_bytes")]
         certificate: &'a [u8],
-        /// The first and the last slot of the history.
+        /// The first slot of the history, and the slot of the export.
         slots: Option<[Slot; 2]>,
     },
     /// A history segment or a file of the alert log, as on the disk.
@@ -64,7 +64,7 @@ pub fn write_export(
     identity: &Identity,
     output: &mut impl Write,
 ) -> io::Result<[u8; 32]> {
-    let reader = HistoryReader::open(state_directory, roster)?;
+    let reader = HistoryReader::open_checked(state_directory, roster)?;
     let segments = list_segments(state_directory)?;
     let read_file = |name: &str| ignore_not_found(fs::read(state_directory.join(name)));
     let mut hasher = blake3::Hasher::new();
@@ -83,11 +83,12 @@ pub fn write_export(
         Ok(())
     };
     let first_slot = segments.first().map(|segment| segment.first_slot);
+    let last_slot = (reader.estimate_present_ms()?).map(|time_ms| roster.incident.to_slot(time_ms));
     write_section(Section::Header {
         roster: &roster.encode(),
         records: &read_file(&format_file_name(StateFile::Records))?,
         certificate: &Record::Certificate(identity.certificate.clone()).encode(),
-        slots: first_slot.zip(reader.last_slot).map(Into::into),
+        slots: first_slot.zip(last_slot).map(Into::into),
     })?;
     for segment in &segments {
         let bytes = &segment.read_bytes(state_directory)?;

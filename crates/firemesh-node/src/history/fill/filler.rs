@@ -24,6 +24,8 @@ const MAX_REQUEST_COUNT: usize = 2;
 const SETTLING_MS: UnixMs = 6000;
 /// A peer may list windows this far ahead, because its time differs.
 const MAX_LEAD_MS: UnixMs = 3_600_000;
+/// A peer that asks for this much more than the node fills has a longer horizon, and not only another time.
+const HORIZON_MARGIN_MS: UnixMs = 1_800_000;
 /// With more waiting windows, no further changes are listed.
 const MAX_PENDING_COUNT: usize = 16_384;
 /// Bounds how long one peer keeps the thread.
@@ -41,6 +43,8 @@ pub struct NodeView {
     /// `None` while the node has no time.
     pub time_ms: Option<UnixMs>,
     pub congested_peers: BTreeSet<UnitId>,
+    /// Its peers reach each other's histories through it.
+    pub is_hub: bool,
 }
 
 pub struct Filler {
@@ -79,6 +83,8 @@ struct Source {
     cursor: Cursor,
     /// The windows that it has listed since this node last compared them.
     pending: BTreeMap<Window, Digest>,
+    /// The pending windows that it has failed to read. They are asked for again after the others.
+    failed_windows: BTreeSet<Window>,
     /// When it last listed its changes to their end.
     listed_at: Option<Instant>,
     has_more_changes: bool,
@@ -89,15 +95,22 @@ struct Source {
 
 impl Filler {
     pub fn new(archive: Arc<Archive>, roster: Arc<Roster>, hour_count: u16) -> io::Result<Self> {
-        Ok(Self {
+        let mut filler = Self {
             incident: roster.incident.clone(),
             store: Store::new(archive, roster)?,
-            horizon_ms: UnixMs::from(hour_count) * 3_600_000,
+            horizon_ms: 0,
             connections: BTreeMap::new(),
             sources: BTreeMap::new(),
             status: FillStatus::default(),
             warning: ThrottledWarning::default(),
-        })
+        };
+        filler.set_hour_count(hour_count);
+        Ok(filler)
+    }
+
+    /// A change of the node's role changes how far back it fills.
+    pub fn set_hour_count(&mut self, hour_count: u16) {
+        self.horizon_ms = UnixMs::from(hour_count) * 3_600_000;
     }
 
     pub fn add_connection(&mut self, id: ConnectionId, key: KeyId) {
@@ -113,11 +126,7 @@ impl Filler {
         let source = self.sources.entry(key).or_default();
         (source.listed_at, source.has_more_changes) = (None, true);
         // Until their next listing, the other peers would take their histories for complete.
-        for other in self
-            .connections
-            .values_mut()
-            .filter(|_| self.horizon_ms > 0)
-        {
+        for other in self.connections.values_mut() {
             if std::mem::take(&mut other.has_reported_idle) {
                 other.pipe.send_message(&FillMessage::Filling.encode());
             }
@@ -194,6 +203,11 @@ impl Filler {
         (self.horizon_ms > 0).then(|| FillStatus {
             is_complete: pending_count == 0 && sources.map(is_listed).min() == Some(true),
             pending_window_count: pending_count as u64,
+            retained_from_ms: Some(self.incident.to_start_ms(self.store.get_retained_slot()))
+                .filter(|from_ms| {
+                    view.time_ms
+                        .is_some_and(|time_ms| *from_ms > time_ms - self.horizon_ms)
+                }),
             ..self.status
         })
     }
@@ -201,7 +215,8 @@ impl Filler {
     /// It waits while the pipe has a backlog, so that a peer can queue only one response.
     fn answer_request(&mut self, connection: &mut Connection, view: &NodeView) {
         if let Some(request) = (connection.requests).pop_front_if(|_| connection.pipe.is_idle()) {
-            let is_filling = self.is_filling(view);
+            let is_filling =
+                self.is_filling(view) || self.omits_history(connection, &request, view);
             // The peer waits for an answer, and can ask another node for what this one cannot read.
             let response = self
                 .store
@@ -224,6 +239,20 @@ impl Filler {
         self.get_status(view).is_some_and(|status| {
             status.pending_window_count > 0 || sources.any(|source| source.has_more_changes)
         })
+    }
+
+    /// Returns whether this is a hub that does not fill from its other peers all that `request` is for.
+    fn omits_history(&self, connection: &Connection, request: &Request, view: &NodeView) -> bool {
+        let (Request::Changes { first_slot, .. }, Some(time_ms)) = (request, view.time_ms) else {
+            return false;
+        };
+        view.is_hub
+            && (self.connections.values()).any(|other| other.key.unit != connection.key.unit)
+            && (self.horizon_ms == 0
+                || *first_slot
+                    < self
+                        .incident
+                        .to_slot(time_ms - self.horizon_ms - HORIZON_MARGIN_MS))
     }
 
     /// Returns the first window that may still have changed by itself at the index's last update.
@@ -317,15 +346,19 @@ impl Filler {
             .range(..end)
             .rev()
             .map(|(&window, &digest)| (window, digest));
-        let windows = windows.filter(|(window, _)| !is_reserved(*window));
+        let windows = windows
+            .filter(|(window, _)| !is_reserved(*window) && !source.failed_windows.contains(window));
         let windows = Vec::from_iter(windows.take(MAX_COMPARISON_COUNT));
+        if windows.is_empty() {
+            return Ok(Err(!std::mem::take(&mut source.failed_windows).is_empty()));
+        }
         for &(window, digest) in &windows {
             if self.store.index.read_digest(window)? != digest {
                 return Ok(Ok(window));
             }
             source.pending.remove(&window);
         }
-        Ok(Err(!windows.is_empty()))
+        Ok(Err(true))
     }
 
     fn handle_response(
@@ -369,8 +402,8 @@ impl Filler {
                 self.status.invalid_count += 1;
                 source.paused_until = Some(Instant::now() + RETRY_DELAY);
                 // One unreadable file must not keep back the earlier windows.
-                if let Awaited::Bundles(window, digest) = awaited {
-                    source.finish_window(window, digest);
+                if let Awaited::Bundles(window, _) = awaited {
+                    source.failed_windows.insert(window);
                 }
             }
         }

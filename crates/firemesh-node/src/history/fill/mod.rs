@@ -8,6 +8,7 @@ mod pipe;
 mod store;
 mod wire;
 
+use firemesh_types::UnixMs;
 use serde::{Deserialize, Serialize};
 
 pub use self::filler::{Filler, NodeView};
@@ -19,6 +20,9 @@ pub struct FillStatus {
     pub is_complete: bool,
     /// Each is ten seconds of history.
     pub pending_window_count: u64,
+    /// The archive has had no room for what is older, so that is not filled.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retained_from_ms: Option<UnixMs>,
     /// The stored ones, since the start.
     pub bundle_count: u64,
     pub message_count: u64,

@@ -75,10 +75,8 @@ impl Store {
         })
     }
 
-    /// Filling a time that the archive has removed for room would remove a later one.
     pub fn get_retained_slot(&self) -> Slot {
-        let removed_slot = self.archive.get_max_removed_slot();
-        removed_slot.map_or(0, |slot| slot.saturating_add(2 * u64::from(u64::BITS)))
+        self.archive.get_retained_slot()
     }
 
     /// Returns whether the index has all files from `first_slot` on.
