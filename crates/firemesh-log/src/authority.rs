@@ -458,7 +458,10 @@ impl Authority {
             hop_key_activation_ms: self.hop_key.activation_ms,
             previous_hop_keys: self.previous_hop_keys.clone(),
             hop_key_records: (self.records.iter())
-                .filter(|record| matches!(record, Record::HopKey(_)))
+                .filter(|record| match record {
+                    Record::Revocation(revocation) => revocation.key.unit == certificate.key.unit,
+                    record => matches!(record, Record::HopKey(_)),
+                })
                 .cloned()
                 .collect(),
             fallback_hop_key: HopKey(blake3::derive_key(

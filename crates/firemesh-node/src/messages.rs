@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use firemesh_alerts::IndexedZone;
 use firemesh_types::{
-    DutyState, Message, MessageBody, MessageId, ReceiptState, ShownMessage, Trust, UnitId, Zone,
+    DutyState, KeyId, Message, MessageBody, MessageId, ReceiptState, ShownMessage, Trust, UnitId,
+    Zone,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +39,8 @@ struct Contents {
     topics: BTreeSet<(Topic, UnitId, MessageId)>,
     zone_indexes: BTreeMap<MessageId, Arc<IndexedZone>>,
     void_zones: BTreeMap<MessageId, Arc<Zone>>,
+    /// The units with a revoked key.
+    revoked_units: BTreeSet<UnitId>,
 }
 
 impl Topic {
@@ -76,6 +79,10 @@ impl MessageBoard {
         (self.edit_contents().void_zones).extend(zone.map(|zone| (message.id, zone)));
     }
 
+    pub fn insert_revocation(&mut self, key: KeyId) {
+        self.edit_contents().revoked_units.insert(key.unit);
+    }
+
     pub fn remove_message(&mut self, id: MessageId) {
         let contents = self.edit_contents();
         contents.void_zones.remove(&id);
@@ -105,6 +112,14 @@ impl MessageBoard {
 
     pub fn has_emergency(&self, unit: UnitId) -> bool {
         self.iter_open_emergencies_of(Some(unit)).next().is_some()
+    }
+
+    /// Returns the open emergencies that the unit of `emergency` has raised before it. The serials of two
+    /// keys come from different clocks.
+    pub fn iter_earlier_emergencies(&self, emergency: &Message) -> impl Iterator<Item = &Message> {
+        (self.iter_open_emergencies_of(Some(emergency.key.unit)))
+            .map(|shown| &shown.message)
+            .filter(|other| (other.key, other.serial) < (emergency.key, emergency.serial))
     }
 
     pub fn get_cancellation(&self, target: MessageId) -> Option<&ShownMessage> {
@@ -187,21 +202,22 @@ impl MessageBoard {
     }
 
     /// Returns how far `unit` has answered `id`, by its own receipt or by the tally of the issuer.
+    /// A revoked key's receipt may be a thief's, and a tally does not say which key has answered.
     pub fn get_receipt_state(&self, id: MessageId, unit: UnitId) -> Option<ReceiptState> {
         let issuer = self.get_message(id)?.message.key.unit;
-        let tallies = self.iter_topic(Topic::Tallies(id), Some(issuer));
+        let tallies = (self.iter_topic(Topic::Tallies(id), Some(issuer)))
+            .filter(|_| !self.contents.revoked_units.contains(&unit));
+        let receipts = (self.iter_receipts_of(id, Some(unit)))
+            .filter(|(shown, _)| shown.trust != Trust::Revoked);
         (tallies.filter_map(|tally| tally.message.body.get_tallied_state(unit)))
-            .chain((self.iter_receipts_of(id, Some(unit))).map(|(_, state)| state))
+            .chain(receipts.map(|(_, state)| state))
             .max()
     }
 
     /// Returns `None` if nobody has set the state of `unit`, which is then on duty.
     pub fn get_duty(&self, unit: UnitId) -> Option<(&ShownMessage, DutyState)> {
         let shown = self.find_latest(Topic::Duty(unit))?;
-        match shown.message.body {
-            MessageBody::Duty { state, .. } => Some((shown, state)),
-            _ => None,
-        }
+        Some((shown, get_effective_duty(shown)?))
     }
 
     pub fn get_duty_state(&self, unit: UnitId) -> DutyState {
@@ -218,22 +234,30 @@ impl MessageBoard {
 
     /// Returns the division that command has assigned, which is empty for none.
     pub(crate) fn get_assigned_division(&self, unit: UnitId) -> Option<&str> {
-        match &self.find_latest(Topic::Division(unit))?.message.body {
-            MessageBody::Division { division, .. } => Some(division),
-            _ => None,
-        }
+        let assignments = self.iter_topic(Topic::Division(unit), None);
+        let credible = assignments.filter(|shown| !shown.trust.is_compromised());
+        get_division(credible.max_by_key(|shown| get_precedence(shown))?)
     }
 
-    /// At equal serials a trusted key wins, so that a rotation ends a thief's last word, and then
-    /// the state that keeps the alarms.
+    /// Returns every division that `unit` may be in: its last under a trusted key, or else `certified_division`,
+    /// and each later one under a retired key, which may be command's or a thief's.
+    pub(crate) fn list_possible_divisions<'a>(
+        &'a self,
+        unit: UnitId,
+        certified_division: Option<&'a str>,
+    ) -> Vec<&'a str> {
+        let mut assignments = Vec::from_iter(self.iter_topic(Topic::Division(unit), None));
+        assignments.sort_by_key(|shown| get_precedence(shown));
+        let trusted_index = (assignments.iter()).rposition(|shown| shown.trust == Trust::Trusted);
+        let possible = assignments.drain(trusted_index.unwrap_or(0)..);
+        (possible.filter_map(get_division))
+            .chain(certified_division.filter(|_| trusted_index.is_none()))
+            .filter(|division| !division.is_empty())
+            .collect()
+    }
+
     fn find_latest(&self, topic: Topic) -> Option<&ShownMessage> {
-        self.iter_topic(topic, None).max_by_key(|shown| {
-            let message = &shown.message;
-            let is_stood_down =
-                matches!(message.body, MessageBody::Duty { state, .. } if state.is_stood_down());
-            let is_trusted = shown.trust == Trust::Trusted;
-            (message.serial, is_trusted, !is_stood_down, message.id)
-        })
+        (self.iter_topic(topic, None)).max_by_key(|shown| get_precedence(shown))
     }
 
     fn iter_open_emergencies_of(
@@ -272,6 +296,30 @@ impl MessageBoard {
     }
 }
 
+/// A stand-down under a compromised key counts as `on_duty`. Without it an earlier one would return.
+fn get_effective_duty(shown: &ShownMessage) -> Option<DutyState> {
+    match shown.message.body {
+        MessageBody::Duty { .. } if shown.trust.is_compromised() => Some(DutyState::OnDuty),
+        MessageBody::Duty { state, .. } => Some(state),
+        _ => None,
+    }
+}
+
+fn get_division(shown: &ShownMessage) -> Option<&str> {
+    match &shown.message.body {
+        MessageBody::Division { division, .. } => Some(division),
+        _ => None,
+    }
+}
+
+/// At equal serials a trusted key wins, so that a rotation ends a thief's last word, and then
+/// the state that keeps the alarms.
+fn get_precedence(shown: &ShownMessage) -> (u64, bool, bool, MessageId) {
+    let is_stood_down = get_effective_duty(shown).is_some_and(DutyState::is_stood_down);
+    let (message, is_trusted) = (&shown.message, shown.trust == Trust::Trusted);
+    (message.serial, is_trusted, !is_stood_down, message.id)
+}
+
 fn get_index(ShownMessage { message, .. }: &ShownMessage) -> (Topic, UnitId, MessageId) {
     (
         Topic::from_body(&message.body),
@@ -281,9 +329,10 @@ fn get_index(ShownMessage { message, .. }: &ShownMessage) -> (Topic, UnitId, Mes
 }
 
 #[cfg(test)]
-mod tests {
-    use firemesh_types::KeyId;
+mod retired_key_tests;
 
+#[cfg(test)]
+mod tests {
     use super::*;
 
     fn create_message(index: u8, trust: Trust, body: MessageBody) -> ShownMessage {

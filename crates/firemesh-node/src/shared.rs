@@ -47,6 +47,11 @@ impl UnitState {
             .filter(|division| !division.is_empty())
     }
 
+    /// As `get_division`, with those that a retired key has assigned or may have replaced.
+    pub fn list_possible_divisions<'a>(&'a self, messages: &'a MessageBoard) -> Vec<&'a str> {
+        messages.list_possible_divisions(self.profile.unit, self.certified_division.as_deref())
+    }
+
     /// Returns the number to show, which never decreases. After the correction of a time that was
     /// ahead, updates have none until they pass those of that time.
     pub fn get_shown_sequence(&self) -> Option<Slot> {
@@ -167,10 +172,13 @@ impl NodeState {
 
     /// Returns the trust in the shown update's key, or in the newest key if no update is shown.
     pub fn get_trust(&self, state: &UnitState) -> Trust {
-        if let Some(entry) = &state.entry {
-            return entry.trust;
-        }
-        let unit = state.profile.unit;
+        (state.entry).map_or_else(
+            || self.get_newest_key_trust(state.profile.unit),
+            |entry| entry.trust,
+        )
+    }
+
+    pub fn get_newest_key_trust(&self, unit: UnitId) -> Trust {
         let epoch = self.newest_epochs.get(&unit).copied().unwrap_or(0);
         if self.revoked_epochs.get(&unit) >= Some(&epoch) {
             Trust::Revoked
@@ -302,7 +310,10 @@ impl NodeState {
             }
             FeedEvent::RetiredKeyReport(report) => self.add_retired_key_report(report),
             FeedEvent::KeyReplaced(key) => raise_epoch(&mut self.newest_epochs, key),
-            FeedEvent::KeyRevoked(key) => raise_epoch(&mut self.revoked_epochs, key),
+            FeedEvent::KeyRevoked(key) => {
+                raise_epoch(&mut self.revoked_epochs, key);
+                self.messages.insert_revocation(*key);
+            }
             FeedEvent::KeyMarked(key) => self.marked_keys.push(*key),
             FeedEvent::RecordRefused(record) => self.refused_record = Some(record.clone()),
             FeedEvent::PerimeterSet { version, payload } => {

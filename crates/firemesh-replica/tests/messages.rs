@@ -1,5 +1,7 @@
 //! The merge rule of messages: its algebra, its quotas and rates, and whose word counts.
 
+#[path = "messages/key_changes.rs"]
+mod key_changes;
 #[path = "messages/retired_keys.rs"]
 mod retired_keys;
 #[path = "messages/traffic.rs"]
@@ -354,18 +356,16 @@ fn flooder_is_refused_and_delays_no_other_sender_key_or_class() {
 }
 
 #[test]
-fn revoked_key_cancels_orders_and_stands_down_nothing() {
+fn revoked_key_cancels_and_orders_nothing() {
     let mut fleet = Fleet::enroll();
     fleet.revoke(COMMAND);
     let mut node = fleet.start_node();
     let emergencies = [CREW, COMMAND].map(|index| fleet.raise_emergency(index, 0));
     node.merge_slowly(&emergencies);
-    let (unit, state) = (UnitId(3), DutyState::Released);
     for message in [
         fleet.cancel(COMMAND, &emergencies[0]),
         fleet.cancel(COMMAND, &emergencies[1]),
         fleet.send_order(COMMAND, 0),
-        fleet.sign(COMMAND, 0, MessageBody::Duty { unit, state }),
     ] {
         assert!(!node.merge(&message));
     }

@@ -109,7 +109,7 @@ pub struct Message {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShownMessage {
     pub message: Message,
-    /// The present trust in the key. Unless the body is alarming or withdraws a safety zone, it was trusted when the node took it.
+    /// The present trust in the key. Unless the message can only add alarms or addressees, it was trusted when the node took it.
     pub trust: Trust,
 }
 
@@ -152,7 +152,7 @@ pub enum MessageRefusal {
     #[error("the order {0} is not addressed to this unit")]
     NotAddressed(MessageId),
     #[error(
-        "this node's key is revoked, replaced or marked, so other nodes take only its emergencies"
+        "this node's key is revoked, replaced or marked, so it signs only emergencies and on_duty"
     )]
     RetiredKey,
     #[error(

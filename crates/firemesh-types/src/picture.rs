@@ -18,6 +18,13 @@ pub enum Trust {
     Replaced,
 }
 
+impl Trust {
+    /// Returns whether somebody other than its unit may have used the key.
+    pub fn is_compromised(self) -> bool {
+        matches!(self, Self::Revoked | Self::Untrusted)
+    }
+}
+
 /// A local observation that is not a proof. It never changes [`Trust`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

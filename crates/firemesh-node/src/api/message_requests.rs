@@ -11,8 +11,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use firemesh_log::fold_callsign;
 use firemesh_types::{
-    DutyState, Message, MessageBody, MessageId, MessageRefusal, ReceiptState, Trust, UnitId,
-    UnitKind,
+    DutyState, MessageBody, MessageId, MessageRefusal, ReceiptState, UnitId, UnitKind,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -72,6 +71,14 @@ pub struct AssignmentRequest {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct EmptyRequest {}
+
+/// Which units a division's name selects. They differ after the retirement of a key that has assigned one.
+#[derive(Clone, Copy)]
+enum Membership {
+    Shown,
+    /// For a message that no unit of the division may miss.
+    Possible,
+}
 
 /// No HTML form can send JSON's content type, so another site cannot post without a CORS preflight.
 pub(super) struct JsonBody<T, const MAX_BYTES: usize = MAX_BODY_BYTES>(pub T);
@@ -153,11 +160,7 @@ async fn cancel_emergency(
         .iter_emergencies()
         .find(|shown| shown.message.id == id))
     .ok_or(MessageRefusal::UnknownMessage(id))?;
-    let is_earlier = |other: &Message| {
-        other.key.unit == emergency.message.key.unit && other.serial < emergency.message.serial
-    };
-    let open_emergencies = board.iter_open_emergencies().map(|shown| &shown.message);
-    let ids = (open_emergencies.filter(|other| is_earlier(other))).map(|other| other.id);
+    let ids = (board.iter_earlier_emergencies(&emergency.message)).map(|other| other.id);
     let bodies = (ids.chain([id])).map(|target| MessageBody::Cancellation {
         target,
         on_behalf_of: None,
@@ -183,7 +186,16 @@ async fn set_duty(
         (None, None) => BTreeSet::from([snapshot.own_unit]),
         (units, divisions) => {
             let divisions = divisions.unwrap_or_default();
-            select_units(&snapshot, &units.unwrap_or_default(), &divisions)?
+            let membership = match request.state.is_stood_down() {
+                true => Membership::Shown,
+                false => Membership::Possible,
+            };
+            select_units(
+                &snapshot,
+                &units.unwrap_or_default(),
+                &divisions,
+                membership,
+            )?
         }
     };
     let state = request.state;
@@ -196,15 +208,18 @@ async fn send_order(
     JsonBody(request): JsonBody<OrderRequest>,
 ) -> Reply {
     let snapshot = Snapshot::capture(&context.node);
-    let mut addressees = select_units(&snapshot, &request.units, &request.divisions)?;
+    let mut addressees = select_units(
+        &snapshot,
+        &request.units,
+        &request.divisions,
+        Membership::Possible,
+    )?;
     let everyone = snapshot.units.iter().filter(|_| request.everyone);
     addressees.extend(everyone.map(|unit| unit.profile.unit));
     let can_answer = |id: &UnitId| {
         *id != snapshot.own_unit
-            && snapshot.find_unit(*id).is_some_and(|unit| {
-                unit.profile.kind != UnitKind::Repeater
-                    && snapshot.get_trust(unit) != Trust::Revoked
-            })
+            && !snapshot.revoked_units.contains(id)
+            && (snapshot.find_unit(*id)).is_some_and(|unit| unit.profile.kind != UnitKind::Repeater)
     };
     addressees.retain(|id| request.units.contains(id) || can_answer(id));
     let supersedes = request.supersedes.as_deref().map(parse_id).transpose()?;
@@ -242,7 +257,7 @@ async fn assign_units(
     JsonBody(request): JsonBody<AssignmentRequest>,
 ) -> Reply {
     let snapshot = Snapshot::capture(&context.node);
-    let units = select_units(&snapshot, &request.units, &[])?;
+    let units = select_units(&snapshot, &request.units, &[], Membership::Shown)?;
     if request.division.is_none() && request.name.is_none() {
         return Err(refuse_request(
             "the request has neither a division nor a name".to_owned(),
@@ -297,6 +312,7 @@ fn select_units(
     snapshot: &Snapshot,
     units: &[UnitId],
     divisions: &[String],
+    membership: Membership,
 ) -> Result<BTreeSet<UnitId>, ApiError> {
     if let Some(unit) = units.iter().find(|id| snapshot.find_unit(**id).is_none()) {
         return Err(MessageRefusal::UnknownUnit(*unit).into());
@@ -306,11 +322,16 @@ fn select_units(
         BTreeSet::from_iter(divisions.iter().map(|name| fold_callsign(name.trim())));
     let mut empty_divisions = folded_divisions.clone();
     for unit in &snapshot.units {
-        if let Some(division) = unit.get_division(&snapshot.messages).map(fold_callsign)
-            && folded_divisions.contains(&division)
-        {
-            empty_divisions.remove(&division);
-            selected.insert(unit.profile.unit);
+        let (board, id) = (&snapshot.messages, unit.profile.unit);
+        let unit_divisions = match membership {
+            Membership::Shown => Vec::from_iter(unit.get_division(board)),
+            Membership::Possible => unit.list_possible_divisions(board),
+        };
+        for division in unit_divisions.into_iter().map(fold_callsign) {
+            if folded_divisions.contains(&division) {
+                empty_divisions.remove(&division);
+                selected.insert(id);
+            }
         }
     }
     match empty_divisions.first() {

@@ -22,6 +22,8 @@ pub(super) struct Snapshot {
     pub retired_key_reports: Vec<PictureEntry>,
     /// The units that run, and have had no fix.
     pub waiting_units: BTreeSet<UnitId>,
+    /// The units whose newest key is revoked.
+    pub revoked_units: BTreeSet<UnitId>,
     /// Indexed by unit.
     trusts: Vec<Trust>,
 }
@@ -40,6 +42,9 @@ impl Snapshot {
                 waiting_units: (units.iter())
                     .filter(|unit| state.is_waiting_for_first_fix(unit))
                     .map(|unit| unit.profile.unit)
+                    .collect(),
+                revoked_units: (state.revoked_epochs.keys().copied())
+                    .filter(|unit| state.get_newest_key_trust(*unit) == Trust::Revoked)
                     .collect(),
                 units,
                 retired_key_reports: state.retired_key_reports.values().copied().collect(),

@@ -1,5 +1,7 @@
 //! Emergencies, duty states and orders on a lossy mesh, through restarts, lost disks and key changes.
 
+mod key_changes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use firemesh_log::Record;

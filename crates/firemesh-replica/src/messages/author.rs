@@ -309,7 +309,9 @@ impl MessageAuthor {
             *count += 1;
             match class {
                 Class::Emergency => {}
-                _ if !signatory.is_trusted() => return Err(MessageRefusal::RetiredKey),
+                _ if !signatory.is_trusted() && !body.is_alarming() => {
+                    return Err(MessageRefusal::RetiredKey);
+                }
                 Class::Cancellation => {}
                 Class::Zone(_) if *count as usize > context.get_quota(key, class).held_count => {
                     return Err(MessageRefusal::TooManyZones(*count as usize - 1));
@@ -320,7 +322,7 @@ impl MessageAuthor {
                 }
                 _ => {}
             }
-            if body.get_zone().is_none() && store.is_outranked(context, signed.get_message()) {
+            if body.get_zone().is_none() && store.is_outranked(context, &signed) {
                 return Err(MessageRefusal::Outranked);
             }
             signed_messages.push(signed);

@@ -1,4 +1,4 @@
-//! What a node signs in place of a message that it holds under a retired or marked key.
+//! The policy for messages under a retired or marked key: which spread, which end, and which a node repeats.
 
 use std::time::Duration;
 
@@ -9,12 +9,52 @@ use super::author::Signatory;
 use super::quota::Class;
 use super::store::{Entry, LIFETIME_MS, MessageContext, MessageStore, Origin};
 
+/// The time that a trusted key has to repeat a cancellation by a retired command key.
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The certificate of a stolen device's replacement can arrive this long before the revocation.
 const REVOCATION_DELAY: Duration = Duration::from_secs(5);
 /// After a rotation, the unit's own node signs its orders again within this time.
 const SUCCESSOR_DELAY: Duration = Duration::from_secs(3);
 /// In each such interval, the expected count of witnesses whose backoff has ended grows by the factor e.
 const BACKOFF_INTERVAL: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Scope {
+    /// Nodes take it and pass it on.
+    Shared,
+    /// It stays at the nodes that took it under a trusted key. Others cannot tell it from a thief's.
+    Local,
+    /// Nodes drop it.
+    Void,
+}
+
+/// `trust` is that in the key of `signed`. Under a retired key, what adds an alarm or an addressee spreads.
+pub(super) fn get_scope(signed: &SignedMessage, trust: Trust) -> Scope {
+    let message = signed.get_message();
+    let withdraws_safety_zone = || {
+        (signed.get_attachment())
+            .and_then(|target| target.get_message().body.get_zone())
+            .is_some_and(|zone| zone.is_withdrawable_by_retired_key(message.key))
+    };
+    match &message.body {
+        body if trust == Trust::Trusted || body.is_alarming() => Scope::Shared,
+        MessageBody::Zone(zone) if zone.kind.is_hazard() => Scope::Shared,
+        MessageBody::Division { .. } => Scope::Shared,
+        MessageBody::Cancellation { .. } if withdraws_safety_zone() => Scope::Shared,
+        // It counts as `on_duty`, so that the stand-down before it does not return.
+        MessageBody::Duty { .. } if trust.is_compromised() => Scope::Shared,
+        MessageBody::Zone(_) | MessageBody::Name { .. } if trust.is_compromised() => Scope::Void,
+        _ => Scope::Local,
+    }
+}
+
+/// A thief may have cancelled another unit's emergency beside a node that did not know of the theft.
+/// A withdrawn safety zone never returns.
+pub(super) fn is_lapsed(context: MessageContext, entry: &Entry) -> bool {
+    !entry.is_trusted()
+        && context.now - entry.trust_since >= REPEAT_TIMEOUT
+        && entry.get_silenced_alarm().is_some()
+}
 
 /// Returns `None` if `entry` needs nothing from this node now.
 pub(super) fn sign_repeat(
@@ -26,6 +66,8 @@ pub(super) fn sign_repeat(
     let (identity, attachment) = (signatory.identity, entry.signed.get_attachment());
     match message.body {
         MessageBody::Emergency { .. } => None,
+        // A thief may have used this device.
+        _ if entry.origin == Origin::Own && entry.trust == Trust::Revoked => None,
         _ if entry.origin == Origin::Own => entry.signed.sign_again(identity, 0),
         MessageBody::Cancellation {
             target,

@@ -6,8 +6,8 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::sync::Arc;
-use std::time::Duration;
 
 use firemesh_log::{OrderPrefix, SignedMessage};
 use firemesh_sync::Collection;
@@ -18,14 +18,13 @@ use firemesh_types::{
 use serde::{Deserialize, Serialize};
 
 use super::quota::{Class, Quota, RateLimiter};
+use super::retired_keys::{Scope, get_scope, is_lapsed};
 use crate::directory::Directory;
 
 /// For orders, texts and their receipts. One without a time lasts until its quota displaces it.
 pub(super) const LIFETIME_MS: UnixMs = 24 * 3_600_000;
 /// An older traffic report is neither taken nor passed on.
 const TRAFFIC_LIFETIME_MS: UnixMs = 4000;
-/// The time that a trusted key has to repeat a cancellation by a retired command key.
-const REPEAT_TIMEOUT: Duration = Duration::from_secs(30);
 /// While an order lacks at most this many receipts, they travel as records. Unlike a run, a record
 /// reaches an issuer that returns after its unit has stopped.
 const MAX_RECEIPT_RECORD_COUNT: usize = 8;
@@ -90,6 +89,8 @@ pub struct MessageStore {
     answers: BTreeSet<(MessageId, UnitId, MessageId)>,
     /// Neither shown nor shared. They stay until their expiry, because a TAK client may still show them.
     void_zones: BTreeMap<MessageId, Entry>,
+    /// The units with a revoked key. A tally names no key, so only their own receipts count.
+    revoked_units: BTreeSet<UnitId>,
     rate_limiter: RateLimiter,
     changes: Vec<MessageChange>,
 }
@@ -101,6 +102,10 @@ impl MessageContext<'_> {
 
     pub(super) fn get_quota(&self, key: KeyId, class: Class) -> Quota {
         class.get_quota(self.has_command_role(key))
+    }
+
+    fn has_changed_trust(&self, entry: &Entry) -> bool {
+        self.directory.get_known_trust(entry.get_message().key) != entry.trust
     }
 
     /// A withdrawn zone ends with the version that its cancellation carries, since other nodes hold no other.
@@ -136,22 +141,20 @@ impl Entry {
         self.trust == Trust::Trusted
     }
 
-    /// Returns whether nodes take it and pass it on. Under a retired or marked key, that is only what
-    /// errs on the safe side.
+    /// Returns whether nodes take it and pass it on.
     fn is_admissible(&self) -> bool {
-        let Message { key, body, .. } = self.get_message();
-        let zone =
-            (self.signed.get_attachment()).and_then(|zone| zone.get_message().body.get_zone());
-        self.is_trusted()
-            || body.is_alarming()
-            || zone.is_some_and(|zone| zone.is_withdrawable_by_retired_key(*key))
+        get_scope(&self.signed, self.trust) == Scope::Shared
+    }
+
+    fn is_void(&self) -> bool {
+        get_scope(&self.signed, self.trust) == Scope::Void
     }
 
     /// Returns the emergency or hazard of another unit that this message cancels.
     pub fn get_silenced_alarm(&self) -> Option<&Message> {
         let target = self.signed.get_attachment()?.get_message();
-        (target.key.unit != self.get_message().key.unit && !is_all_clear(&target.body))
-            .then_some(target)
+        let is_alarm = (target.body.get_zone()).is_none_or(|zone| zone.kind.is_hazard());
+        (target.key.unit != self.get_message().key.unit && is_alarm).then_some(target)
     }
 
     pub fn get_class(&self) -> Class {
@@ -166,15 +169,21 @@ impl Entry {
         get_rank(self.get_message())
     }
 
-    /// Of answers that say the same, the earliest under a trusted key stays, or else one that others take.
-    /// Command's supersession says more than another unit's.
-    fn get_precedence(&self) -> (bool, bool, bool, Reverse<Rank>) {
-        (
-            self.is_trusted(),
-            self.is_admissible(),
-            self.has_command_role && self.get_class() == Class::Supersession,
-            Reverse(self.get_rank()),
-        )
+    /// Of answers that say the same, one under a trusted key stays, or else one that others take.
+    /// Command's supersession says more than another unit's, and a unit's own cancellation never lapses.
+    fn get_strength(&self) -> (bool, bool, bool) {
+        let is_authoritative = match self.get_class() {
+            Class::Supersession => self.has_command_role,
+            Class::Cancellation => (self.signed.get_attachment())
+                .is_some_and(|target| target.get_message().key.unit == self.get_message().key.unit),
+            _ => false,
+        };
+        (self.is_trusted(), self.is_admissible(), is_authoritative)
+    }
+
+    /// At equal strength the earliest stays.
+    fn get_precedence(&self) -> impl Ord + use<> {
+        (self.get_strength(), Reverse(self.get_rank()))
     }
 
     /// Orders the encodings of one id. One key can make many valid signatures of one message.
@@ -205,6 +214,7 @@ impl MessageStore {
         // An earlier boot has sent it as a record, so the sets would differ without it.
         self.release_receipt(signed.get_message().id);
         let entry = create_entry(context, signed, Origin::Mesh);
+        self.refresh_competitors(context, &entry);
         // A cancellation must not carry an emergency past the rate of its key.
         let new_target = (entry.signed.get_attachment())
             .filter(|target| !self.entries.contains_key(&target.get_message().id))
@@ -231,7 +241,9 @@ impl MessageStore {
         origin: Origin,
     ) -> bool {
         let mut entry = create_entry(context, signed, origin);
+        self.refresh_competitors(context, &entry);
         entry.is_withheld = origin == Origin::Own
+            && !self.revoked_units.contains(&entry.get_message().key.unit)
             && self.count_missing_receipts(&entry.get_message().body) > MAX_RECEIPT_RECORD_COUNT;
         self.insert_entry(context, entry)
     }
@@ -245,33 +257,14 @@ impl MessageStore {
     /// Applies changes of trust, and drops what has expired.
     pub fn refresh_messages(&mut self, context: MessageContext) {
         self.rate_limiter.remove_refilled(context.now);
-        let mut changes = Vec::new();
-        for (id, entry) in &self.entries {
-            let trust = context.directory.get_known_trust(entry.get_message().key);
-            if trust != entry.trust
+        self.refresh_revoked_units(context);
+        let outdated = self.entries.iter().filter(|(_, entry)| {
+            context.has_changed_trust(entry)
                 || is_lapsed(context, entry)
                 || context.is_expired(entry.get_message())
-            {
-                changes.push((*id, trust));
-            }
-        }
-        for (id, trust) in changes {
-            let Some(entry) = self.entries.get_mut(&id) else {
-                continue;
-            };
-            if std::mem::replace(&mut entry.trust, trust) != trust {
-                entry.trust_since = context.now;
-            }
-            if context.is_expired(entry.get_message())
-                || is_void(entry)
-                || is_lapsed(context, entry)
-            {
-                let entry = entry.clone();
-                self.remove_entry(id);
-                self.keep_void_zone(entry);
-            } else {
-                self.publish_entry(id);
-            }
+        });
+        for id in Vec::from_iter(outdated.map(|(id, _)| *id)) {
+            self.refresh_entry(context, id);
         }
         let targets =
             (self.entries.values()).filter_map(|entry| context.find_expired_target(entry));
@@ -387,23 +380,32 @@ impl MessageStore {
         target: MessageId,
         unit: UnitId,
     ) -> Option<ReceiptState> {
-        let get_bodies =
-            |unit| (self.iter_answers(target, Some(unit))).map(|entry| &entry.get_message().body);
-        let receipts = get_bodies(unit).filter_map(|body| match body {
-            MessageBody::Receipt { state, .. } => Some(*state),
+        let answers = self.iter_answers(target, Some(unit));
+        let receipts = answers.filter_map(|entry| match entry.get_message().body {
+            MessageBody::Receipt { state, .. } if entry.trust != Trust::Revoked => Some(state),
             _ => None,
         });
-        let tallies = (self.get_issuer(target).into_iter()).flat_map(get_bodies);
-        (receipts.chain(tallies.filter_map(|body| body.get_tallied_state(unit)))).max()
+        let issuer = (self.get_issuer(target)).filter(|_| !self.revoked_units.contains(&unit));
+        let tallies = (issuer.into_iter())
+            .flat_map(|issuer| self.iter_answers(target, Some(issuer)))
+            .filter_map(|tally| tally.get_message().body.get_tallied_state(unit));
+        receipts.chain(tallies).max()
     }
 
-    /// Returns whether the quota of its key is full of newer messages.
-    pub(super) fn is_outranked(&self, context: MessageContext, message: &Message) -> bool {
-        let group @ (key, class, _) = get_group(message);
-        self.groups.get(&group).is_some_and(|ranks| {
-            ranks.len() >= context.get_quota(key, class).held_count
-                && ranks.first() > Some(&get_rank(message))
-        })
+    /// Returns whether the quota of its key is full of newer messages. Those that other nodes do not take
+    /// never count against one that they do, or the sets would differ for good.
+    pub(super) fn is_outranked(&self, context: MessageContext, signed: &SignedMessage) -> bool {
+        let group @ (key, class, _) = get_group(signed.get_message());
+        let held_count = context.get_quota(key, class).held_count;
+        let Some(ranks) = (self.groups.get(&group)).filter(|ranks| ranks.len() >= held_count)
+        else {
+            return false;
+        };
+        let is_shared = get_scope(signed, context.directory.get_known_trust(key)) == Scope::Shared;
+        let rank = Bound::Excluded(get_rank(signed.get_message()));
+        let newer = (ranks.range((rank, Bound::Unbounded)))
+            .filter(|(_, _, id)| !is_shared || self.entries[id].is_admissible());
+        newer.count() >= held_count
     }
 
     /// Returns the unit whose tallies count for `order`.
@@ -430,19 +432,67 @@ impl MessageStore {
     }
 
     /// A message that fills a free position for good costs nothing, because that can happen only once.
+    /// Nor does a stronger cancellation, which can happen once for each key change.
     fn is_charged(&self, entry: &Entry) -> bool {
         let group @ (_, class, subject) = entry.get_group();
         match (entry.signed.get_attachment(), subject) {
-            (Some(target), _) => self.get_cancellation(target.get_message().id).is_some(),
+            (Some(target), _) => (self.get_cancellation(target.get_message().id))
+                .is_some_and(|held| held.get_strength() >= entry.get_strength()),
             (_, Some(_)) => self.groups.contains_key(&group),
             _ => class != Class::Cancellation,
         }
     }
 
+    fn refresh_revoked_units(&mut self, context: MessageContext) {
+        let revoked_epochs = context.directory.get_revoked_epochs();
+        if revoked_epochs.len() != self.revoked_units.len() {
+            self.revoked_units = revoked_epochs.keys().copied().collect();
+        }
+    }
+
+    /// An answer under a key that has retired since the last refresh would cover its own repeat.
+    fn refresh_competitors(&mut self, context: MessageContext, entry: &Entry) {
+        self.refresh_revoked_units(context);
+        let outdated =
+            (self.iter_competitors(entry)).filter(|held| context.has_changed_trust(held));
+        for id in BTreeSet::from_iter(outdated.map(|held| held.get_message().id)) {
+            self.refresh_entry(context, id);
+        }
+    }
+
+    fn refresh_entry(&mut self, context: MessageContext, id: MessageId) {
+        let Some(entry) = self.entries.get_mut(&id) else {
+            return;
+        };
+        let trust = context.directory.get_known_trust(entry.get_message().key);
+        if std::mem::replace(&mut entry.trust, trust) != trust {
+            entry.trust_since = context.now;
+        }
+        if context.is_expired(entry.get_message()) || entry.is_void() || is_lapsed(context, entry) {
+            let entry = entry.clone();
+            self.remove_entry(id);
+            self.keep_void_zone(entry);
+        } else {
+            let group = entry.get_group();
+            self.publish_entry(id);
+            if let Some(displaced_id) = self.find_displaced(context, group) {
+                self.remove_entry(displaced_id);
+            }
+        }
+    }
+
+    /// Returns the message for which the quota of `group` has no room.
+    fn find_displaced(&self, context: MessageContext, group: Group) -> Option<MessageId> {
+        let held_count = context.get_quota(group.0, group.1).held_count;
+        let surplus = self.groups.get(&group)?.iter().rev().skip(held_count);
+        (surplus.map(|(_, _, id)| *id))
+            .find(|id| self.is_outranked(context, &self.entries[id].signed))
+    }
+
     /// Ignores any other entry.
     fn keep_void_zone(&mut self, entry: Entry) {
         let message = entry.get_message();
-        if is_void(&entry) && message.body.get_zone().is_some() {
+        if entry.is_void() && message.body.get_zone().is_some() {
             self.changes.push(MessageChange::Voided(message.clone()));
             self.void_zones.insert(message.id, entry);
         }
@@ -454,8 +504,8 @@ impl MessageStore {
         let is_superseded =
             (self.entries.get(&id)).is_some_and(|held| held.get_version() >= entry.get_version());
         if is_superseded
-            || self.is_outranked(context, entry.get_message())
-            || is_void(&entry)
+            || self.is_outranked(context, &entry.signed)
+            || entry.is_void()
             || context.is_expired(entry.get_message())
             || context.find_expired_target(&entry).is_some()
             || self
@@ -477,12 +527,10 @@ impl MessageStore {
         // A successor key has signed it again.
         self.void_zones.remove(&id);
         self.answers.extend(entry.get_answer_index());
-        let ranks = self.groups.entry(group).or_default();
-        ranks.insert(entry.get_rank());
-        let displaced = (ranks.first().copied()).filter(|_| ranks.len() > quota.held_count);
+        (self.groups.entry(group).or_default()).insert(entry.get_rank());
         self.entries.insert(id, entry);
         self.publish_entry(id);
-        let displaced_ids = displaced.map(|(_, _, id)| id);
+        let displaced_ids = self.find_displaced(context, group);
         for id in self.list_covered(id).into_iter().chain(displaced_ids) {
             self.remove_entry(id);
         }
@@ -542,6 +590,7 @@ impl MessageStore {
                 (MessageBody::Tally { order, .. }, MessageBody::Receipt { state, .. }) => {
                     first.body.get_tallied_state(second.key.unit) >= Some(*state)
                         && self.get_issuer(*order) == Some(first.key.unit)
+                        && !self.revoked_units.contains(&second.key.unit)
                 }
                 (tally @ MessageBody::Tally { .. }, part) => {
                     is_same_unit && includes(tally, part) && (precedes || !includes(part, tally))
@@ -648,27 +697,5 @@ fn create_entry(context: MessageContext, signed: SignedMessage, origin: Origin) 
         trust_since: context.now,
         is_withheld: false,
         is_shared: false,
-    }
-}
-
-/// A thief may have cancelled another unit's emergency beside a node that did not know of the theft.
-/// A withdrawn safety zone never returns.
-fn is_lapsed(context: MessageContext, entry: &Entry) -> bool {
-    !entry.is_trusted()
-        && context.now - entry.trust_since >= REPEAT_TIMEOUT
-        && entry.get_silenced_alarm().is_some()
-}
-
-/// A revoked or marked key may have silenced an alarm, or called dangerous ground safe.
-fn is_void(entry: &Entry) -> bool {
-    is_all_clear(&entry.get_message().body)
-        && matches!(entry.trust, Trust::Revoked | Trust::Untrusted)
-}
-
-fn is_all_clear(body: &MessageBody) -> bool {
-    match body {
-        MessageBody::Duty { state, .. } => state.is_stood_down(),
-        MessageBody::Zone(zone) => !zone.kind.is_hazard(),
-        _ => false,
     }
 }

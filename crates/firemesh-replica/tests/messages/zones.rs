@@ -140,7 +140,7 @@ fn revocation_removes_a_safety_zone_and_keeps_a_hazard_shown() {
     }));
     assert_eq!(removed_ids, [get_id(&safety_zone)]);
     assert!(!node.merge(&safety_zone));
-    node.assert_shares(&[]);
+    node.assert_shares(&[&drop_zone]);
 }
 
 #[test]

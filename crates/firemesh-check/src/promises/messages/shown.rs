@@ -171,8 +171,8 @@ impl ShownMessages {
             world
                 .open_feed(observer, boot)
                 .read_summary(|time, event| {
-                    let message = match event {
-                        FeedEvent::MessageShown(shown) => shown.message,
+                    let (message, trust) = match event {
+                        FeedEvent::MessageShown(shown) => (shown.message, shown.trust),
                         FeedEvent::MessageRemoved(id) => {
                             for (_, end) in shown.spans.get_mut(&id).into_iter().flatten() {
                                 *end = time.min(*end);
@@ -192,11 +192,18 @@ impl ShownMessages {
                             .contains(time - RETIREMENT_MARGIN_MICROS)
                     };
                     let is_new = seen.insert((key, id));
+                    let needs_trusted_key = match &message.body {
+                        MessageBody::Zone(zone) => !zone.kind.is_hazard(),
+                        MessageBody::Division { .. } => false,
+                        // It counts as `on_duty`.
+                        MessageBody::Duty { .. } if trust.is_compromised() => false,
+                        body => !body.is_alarming(),
+                    };
                     let fault = if !authorship.is_signed(evidence, &message, time) {
                         Some((Clause::UnsignedMessage, "which its author did not sign"))
                     } else if !authorship.is_entitled(&message, &cancellable_units) {
                         Some((Clause::UnauthorizedMessage, "which needs the command role"))
-                    } else if is_new && !message.body.is_alarming() && is_retired() {
+                    } else if is_new && needs_trusted_key && is_retired() {
                         Some((
                             Clause::UnauthorizedMessage,
                             "under a key that it knows to be retired",

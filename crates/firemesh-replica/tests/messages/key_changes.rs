@@ -1,0 +1,148 @@
+//! What nodes hold and share after a key is replaced or revoked.
+
+use firemesh_types::{Trust, ZoneKind};
+
+use super::zones::create_zone;
+use super::*;
+
+const CREW_UNIT: UnitId = UnitId(CREW as u16);
+
+/// Gives unit `index` a new key, with which the fleet then signs.
+fn rotate_key(fleet: &mut Fleet, index: usize) {
+    let identity = fleet.authority.rotate(UnitId(index as u16), 0, &[8; 32]);
+    fleet.identities[index] = identity.unwrap();
+}
+
+fn retire_key(fleet: &mut Fleet, index: usize, trust: Trust) {
+    match trust {
+        Trust::Revoked => _ = fleet.revoke(index),
+        _ => rotate_key(fleet, index),
+    }
+}
+
+fn refresh_trust(fleet: &Fleet, node: &mut Node) {
+    node.directory = fleet.load_directory();
+    node.refresh();
+}
+
+fn exchange_messages(first: &mut Node, second: &mut Node) {
+    (first.list_shared().iter()).for_each(|bytes| _ = second.merge_bytes(bytes));
+    (second.list_shared().iter()).for_each(|bytes| _ = first.merge_bytes(bytes));
+}
+
+fn sign_duty(fleet: &Fleet, serial: u64, state: DutyState) -> SignedMessage {
+    let unit = CREW_UNIT;
+    fleet.sign(COMMAND, serial, MessageBody::Duty { unit, state })
+}
+
+#[test]
+fn sets_converge_after_a_missed_stand_down_of_a_replaced_and_then_revoked_key() {
+    let mut fleet = Fleet::enroll();
+    let on_duty = sign_duty(&fleet, 1, DutyState::OnDuty);
+    let off_shift = sign_duty(&fleet, 2, DutyState::OffShift);
+    let (mut present, mut absent) = (fleet.start_node(), fleet.start_node());
+    assert!(present.merge(&off_shift) && absent.merge(&on_duty));
+    for (trust, expected) in [(Trust::Replaced, &on_duty), (Trust::Revoked, &off_shift)] {
+        retire_key(&mut fleet, COMMAND, trust);
+        refresh_trust(&fleet, &mut present);
+        refresh_trust(&fleet, &mut absent);
+        exchange_messages(&mut present, &mut absent);
+        present.assert_shares(&[expected]);
+        absent.assert_shares(&[expected]);
+    }
+}
+
+#[test]
+fn hazard_and_division_of_a_retired_key_reach_a_newcomer() {
+    for trust in [Trust::Replaced, Trust::Revoked] {
+        let mut fleet = Fleet::enroll();
+        let (unit, division) = (CREW_UNIT, "B".to_owned());
+        let messages = [
+            MessageBody::Division { unit, division },
+            create_zone(ZoneKind::NoFlyZone, 1000),
+            create_zone(ZoneKind::SafetyZone, 1000),
+        ]
+        .map(|body| fleet.sign(COMMAND, 0, body));
+        let mut holder = fleet.start_node();
+        holder.merge_slowly(&messages);
+        retire_key(&mut fleet, COMMAND, trust);
+        refresh_trust(&fleet, &mut holder);
+        let mut newcomer = fleet.start_node();
+        exchange_messages(&mut holder, &mut newcomer);
+        newcomer.assert_shares(&[&messages[0], &messages[1]]);
+    }
+}
+
+/// Returns a node that holds command's cancellations of `count` zones, and their repeats under the next key.
+fn rotate_after_cancellations(count: i64) -> (Node, Vec<SignedMessage>) {
+    let mut fleet = Fleet::enroll();
+    let zones =
+        (0..count).map(|index| fleet.sign(1, 0, create_zone(ZoneKind::DropZone, 100 + index)));
+    let cancellations = Vec::from_iter(zones.map(|zone| fleet.cancel(COMMAND, &zone)));
+    let mut node = fleet.start_node();
+    node.merge_slowly(&cancellations);
+    rotate_key(&mut fleet, COMMAND);
+    node.directory = fleet.load_directory();
+    let identity = &fleet.identities[COMMAND];
+    let repeats = (cancellations.iter()).map(|signed| signed.sign_again(identity, 0).unwrap());
+    (node, repeats.collect())
+}
+
+#[test]
+fn successor_key_repeats_every_cancellation_at_once() {
+    let (mut node, repeats) = rotate_after_cancellations(48);
+    node.refresh();
+    assert!(repeats.iter().all(|repeat| node.merge(repeat)));
+}
+
+#[test]
+fn repeat_by_another_unit_is_taken_before_the_next_refresh() {
+    let mut fleet = Fleet::enroll();
+    let emergency = fleet.raise_emergency(CREW, 0);
+    let mut node = fleet.start_node();
+    assert!(node.merge(&fleet.cancel(CREW, &emergency)));
+    rotate_key(&mut fleet, CREW);
+    node.directory = fleet.load_directory();
+    let body = MessageBody::Cancellation {
+        target: get_id(&emergency),
+        on_behalf_of: Some(CREW_UNIT),
+    };
+    let identity = &fleet.identities[COMMAND];
+    let repeat = SignedMessage::sign(identity, create_stamp(1), body, Some(&emergency)).unwrap();
+    assert!(node.merge(&repeat));
+    node.assert_shares(&[&repeat]);
+}
+
+#[test]
+fn own_cancellation_replaces_an_earlier_one_of_command() {
+    let fleet = Fleet::enroll();
+    let emergency = fleet.raise_emergency(CREW, 0);
+    let by_command = fleet.cancel(COMMAND, &emergency);
+    let (identity, body) = (
+        &fleet.identities[CREW],
+        by_command.get_message().body.clone(),
+    );
+    let own = SignedMessage::sign(identity, create_stamp(1), body, Some(&emergency)).unwrap();
+    for messages in [[&by_command, &own], [&own, &by_command]] {
+        let mut node = fleet.start_node();
+        node.merge_slowly(messages);
+        node.assert_shares(&[&own]);
+    }
+}
+
+#[test]
+fn retired_key_signs_on_duty_and_no_stand_down() {
+    let mut fleet = Fleet::enroll();
+    fleet.revoke(CREW);
+    let (mut node, mut author) = (fleet.start_node(), MessageAuthor::new([0; 32]));
+    let results = [DutyState::OnDuty, DutyState::OffShift].map(|state| {
+        let bodies = [MessageBody::Duty {
+            unit: CREW_UNIT,
+            state,
+        }];
+        node.run_author(&fleet, |store, signatory| {
+            author.sign_bodies(store, signatory, &bodies).is_ok()
+        })
+    });
+    assert_eq!(results, [true, false]);
+}
