@@ -7,6 +7,9 @@ mod address;
 mod connection;
 mod endpoints;
 mod fixed_window;
+mod probe;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 use std::collections::HashMap;
@@ -63,9 +66,11 @@ struct Shared {
 
 impl Backhaul {
     /// Also returns the transport's work, for a thread of its own. That calls `wake_receiver` after
-    /// each event, and ends when the `Backhaul` is dropped.
+    /// each event, and ends when the `Backhaul` is dropped. With the same `reset_secret` after a restart,
+    /// a hub ends its clients' old connections at once.
     pub fn open(
         config: &BackhaulConfig,
+        reset_secret: &[u8],
         wake_receiver: impl Fn() + Send + Sync + 'static,
     ) -> anyhow::Result<(Self, impl FnOnce() + Send + 'static)> {
         let (sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
@@ -88,12 +93,7 @@ impl Backhaul {
         if let Some(address) = config.listen {
             let socket = UdpSocket::bind(address)
                 .with_context(|| format!("cannot listen on backhaul.listen = \"{address}\""))?;
-            let endpoint = quinn::Endpoint::new(
-                quinn::EndpointConfig::default(),
-                Some(tls::create_server_config()?),
-                socket,
-                Arc::new(quinn::TokioRuntime),
-            )?;
+            let endpoint = create_endpoint(socket, reset_secret)?;
             tasks.spawn(endpoints::accept_connections(shared.clone(), endpoint));
         }
         for (index, address) in config.hubs.iter().cloned().enumerate() {
@@ -154,12 +154,6 @@ impl Shared {
         lock_mutex(&self.connections).remove(&id)
     }
 
-    fn has_connected_hub(&self) -> bool {
-        lock_mutex(&self.hubs)
-            .iter()
-            .any(|hub| hub.problem.is_none())
-    }
-
     fn set_hub_problem(&self, index: usize, problem: Option<String>) {
         lock_mutex(&self.hubs)[index].problem = problem;
     }
@@ -169,6 +163,15 @@ impl Shared {
             (self.wake_receiver)();
         }
     }
+}
+
+fn create_endpoint(socket: UdpSocket, reset_secret: &[u8]) -> anyhow::Result<quinn::Endpoint> {
+    Ok(quinn::Endpoint::new(
+        probe::create_endpoint_config(reset_secret),
+        Some(tls::create_server_config()?),
+        socket,
+        Arc::new(quinn::TokioRuntime),
+    )?)
 }
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

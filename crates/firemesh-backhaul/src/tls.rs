@@ -21,7 +21,7 @@ use rustls::{DigitallySignedStruct, SignatureScheme};
 use crate::fixed_window::FixedWindow;
 
 /// It changes with the format of the protocol's messages.
-const APPLICATION_PROTOCOL: &[u8] = b"firemesh/2";
+const APPLICATION_PROTOCOL: &[u8] = b"firemesh/3";
 /// The protocol sends several messages a second. After a longer outage a new connection is faster
 /// than the backoff of the old one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -1,6 +1,7 @@
 //! Runs the backhaul's transport, and logs the changes of its hubs.
 
 use firemesh_backhaul::{Backhaul, BackhaulConfig};
+use firemesh_log::Identity;
 use firemesh_types::HubStatus;
 
 use crate::essential_thread::spawn_essential_thread;
@@ -15,9 +16,12 @@ pub(crate) struct BackhaulLink {
 impl BackhaulLink {
     pub fn start(
         config: &BackhaulConfig,
+        identity: &Identity,
         wake_receiver: impl Fn() + Send + Sync + 'static,
     ) -> anyhow::Result<Self> {
-        let (transport, run_transport) = Backhaul::open(config, wake_receiver)?;
+        // The signature is deterministic, and no peer can obtain it, since TLS derives real bindings.
+        let reset_secret = identity.sign_binding(&[0; 32], false);
+        let (transport, run_transport) = Backhaul::open(config, &reset_secret, wake_receiver)?;
         let hubs = transport.list_hubs();
         spawn_essential_thread("backhaul", run_transport)?;
         Ok(Self { transport, hubs })

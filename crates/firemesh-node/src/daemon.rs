@@ -83,7 +83,11 @@ impl Daemon {
             submission_sender,
         ] = std::array::from_fn(|_| sender.clone());
         let backhaul = (config.backhaul.as_ref())
-            .map(|config| BackhaulLink::start(config, move || backhaul_sender.wake_receiver()))
+            .map(|config| {
+                BackhaulLink::start(config, &credentials.identity, move || {
+                    backhaul_sender.wake_receiver()
+                })
+            })
             .transpose()?;
         let identity = Arc::clone(&credentials.identity);
         let handle = NodeHandle::new(

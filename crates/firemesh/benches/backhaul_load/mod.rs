@@ -43,7 +43,7 @@ impl Client {
     pub fn connect(identity: Identity, address: SocketAddr, main_thread: thread::Thread) -> Self {
         let hubs = vec![address.to_string().try_into().unwrap()];
         let config = BackhaulConfig { listen: None, hubs };
-        let (transport, run) = Backhaul::open(&config, move || main_thread.unpark()).unwrap();
+        let (transport, run) = Backhaul::open(&config, &[], move || main_thread.unpark()).unwrap();
         thread::spawn(run);
         Self {
             identity,
