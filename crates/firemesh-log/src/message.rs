@@ -69,6 +69,15 @@ pub fn is_message(bytes: &[u8]) -> bool {
     bytes.first() == Some(&PREFIX)
 }
 
+/// Returns the key and the body that `bytes` claim, without checking a signature.
+pub fn peek_message(bytes: &[u8]) -> Option<(KeyId, MessageBody)> {
+    let bytes =
+        Some(bytes).filter(|bytes| is_message(bytes) && bytes.len() <= MAX_MESSAGE_BYTES)?;
+    let (_, epoch, Content { unit, body, .. }) =
+        postcard::from_bytes::<(u8, u16, _)>(bytes).ok()?;
+    Some((KeyId { unit, epoch }, body))
+}
+
 impl SignedMessage {
     /// A cancellation needs its `target`, and carries it, so that no node learns of an emergency or
     /// zone without its cancellation, and no canceller can invent one. A supersession carries its successor as evidence.

@@ -1,5 +1,8 @@
 //! One hub, and scripted peers on its backhaul.
 
+#[path = "backhaul/refusals.rs"]
+mod refusals;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use firemesh_log::{Certificate, Record};
-use firemesh_types::{CloseReason, Trust};
+use firemesh_types::{CloseReason, KeyId, Trust};
 
 use super::Context;
 use super::wire::BackhaulMessage;
@@ -19,28 +19,49 @@ pub struct Handshake {
     pub is_internal: bool,
 }
 
+/// What the first message of an authentic peer says.
+pub enum Greeting {
+    Trusted(Arc<Certificate>),
+    /// Of a dialer whose key the node does not trust.
+    Untrusted(KeyId),
+    /// Of a trusted acceptor that does not trust the node's key.
+    Refusal,
+}
+
 impl Handshake {
-    pub fn encode_hello(&self, context: &Context) -> Arc<[u8]> {
+    pub fn encode_hello(&self, context: &Context, is_refusal: bool) -> Arc<[u8]> {
         let identity = &context.replica.identity;
-        BackhaulMessage::Hello {
-            certificate: &Record::Certificate(identity.certificate.clone()).encode(),
-            signature: identity.sign_binding(&self.binding, self.is_dialer),
+        let certificate = &Record::Certificate(identity.certificate.clone()).encode();
+        let signature = identity.sign_binding(&self.binding, self.is_dialer);
+        match is_refusal {
+            true => BackhaulMessage::Refusal {
+                certificate,
+                signature,
+            },
+            false => BackhaulMessage::Hello {
+                certificate,
+                signature,
+            },
         }
         .encode()
     }
 
-    /// Returns the peer's certificate, which the node then holds even if its roster lacks it.
+    /// The node then holds the peer's certificate, even if its roster lacks it.
     pub fn verify_hello(
         &self,
         context: &mut Context,
         bytes: &[u8],
-    ) -> Result<Arc<Certificate>, CloseReason> {
-        let Some(BackhaulMessage::Hello {
-            certificate: encoded,
-            signature,
-        }) = BackhaulMessage::decode(bytes)
-        else {
-            return Err(CloseReason::InvalidMessage);
+    ) -> Result<Greeting, CloseReason> {
+        let (encoded, signature, is_refusal) = match BackhaulMessage::decode(bytes) {
+            Some(BackhaulMessage::Hello {
+                certificate,
+                signature,
+            }) => (certificate, signature, false),
+            Some(BackhaulMessage::Refusal {
+                certificate,
+                signature,
+            }) if self.is_dialer => (certificate, signature, true),
+            _ => return Err(CloseReason::InvalidMessage),
         };
         let certificate = match Record::decode(encoded, context.replica.get_incident()) {
             Ok(Record::Certificate(certificate))
@@ -55,7 +76,11 @@ impl Handshake {
         }
         add_record(context, false, encoded).map_err(|_| CloseReason::NotAuthentic)?;
         match is_trusted(context, &certificate) {
-            true => Ok(certificate),
+            true if is_refusal => Ok(Greeting::Refusal),
+            true => Ok(Greeting::Trusted(certificate)),
+            false if !self.is_dialer && !self.is_internal => {
+                Ok(Greeting::Untrusted(certificate.key))
+            }
             false => Err(CloseReason::KeyNotTrusted),
         }
     }

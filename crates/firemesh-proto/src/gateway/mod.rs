@@ -8,6 +8,7 @@ mod import_budget;
 mod importer;
 mod radio_import;
 mod record_comparison;
+mod refusals;
 mod session;
 mod time_filter;
 mod window;
@@ -28,9 +29,10 @@ use firemesh_types::{
     MAX_UNIT_COUNT, MessageLane, Monotonic, Ms, NEVER, Slot, UnitId,
 };
 
-use self::handshake::{Handshake, is_trusted};
+use self::handshake::{Greeting, Handshake, is_trusted};
 use self::importer::{Arrival, Importer, Outcome};
 use self::radio_import::RadioImport;
+use self::refusals::{Refusals, encode_own_alarms, import_alarms};
 use self::session::{Session, encode_record, sort_records};
 use self::window::MAX_UNPROCESSED_BYTES;
 use self::wire::{BackhaulMessage, PeerStatus};
@@ -66,6 +68,7 @@ pub struct Gateway {
     pub outputs: Vec<Output>,
     handshakes: BTreeMap<ConnectionId, Handshake>,
     sessions: BTreeMap<ConnectionId, Session>,
+    refusals: Refusals,
     blamed_until_ms: BTreeMap<KeyId, Ms>,
     importer: Importer,
     /// The heads with an age offset and the reports under retired keys that were last offered to the peers. They bypass `Acceptance`.
@@ -89,6 +92,7 @@ impl Gateway {
             outputs: Vec::new(),
             handshakes: BTreeMap::new(),
             sessions: BTreeMap::new(),
+            refusals: Refusals::default(),
             blamed_until_ms: BTreeMap::new(),
             importer: Importer::default(),
             exported_wrapped_ids: BTreeSet::new(),
@@ -212,7 +216,7 @@ impl Gateway {
                     is_internal: id.is_internal(),
                 };
                 if is_dialer {
-                    self.send_hello(context, id, &handshake);
+                    self.send_ordered(id, handshake.encode_hello(context, false));
                 }
                 self.handshakes.insert(id, handshake);
             }
@@ -224,13 +228,14 @@ impl Gateway {
             BackhaulEvent::Closed => {
                 self.handshakes.remove(&id);
                 self.sessions.remove(&id);
+                self.refusals.remove_dialer(id);
             }
         }
         Ok(())
     }
 
-    fn send_hello(&mut self, context: &Context, id: ConnectionId, handshake: &Handshake) {
-        let request = BackhaulRequest::Send(MessageLane::Ordered, handshake.encode_hello(context));
+    fn send_ordered(&mut self, id: ConnectionId, message: Arc<[u8]>) {
+        let request = BackhaulRequest::Send(MessageLane::Ordered, message);
         self.outputs.push(Output::Backhaul(id, request));
     }
 
@@ -241,7 +246,19 @@ impl Gateway {
         handshake: &Handshake,
         hello: &[u8],
     ) -> Result<(), CloseReason> {
-        let certificate = handshake.verify_hello(context, hello)?;
+        let certificate = match handshake.verify_hello(context, hello)? {
+            Greeting::Trusted(certificate) => certificate,
+            Greeting::Untrusted(key) => {
+                self.refusals.add_dialer(context.now_ms, id, key)?;
+                (self.outputs).push(Output::Backhaul(id, BackhaulRequest::Admit));
+                self.send_ordered(id, handshake.encode_hello(context, true));
+                return Ok(());
+            }
+            Greeting::Refusal => {
+                self.send_ordered(id, encode_own_alarms(context));
+                return Ok(());
+            }
+        };
         (self.blamed_until_ms).retain(|_, until_ms| context.now_ms < *until_ms);
         if self.blamed_until_ms.contains_key(&certificate.key) {
             return Err(CloseReason::InvalidMessage);
@@ -257,7 +274,7 @@ impl Gateway {
         self.outputs
             .push(Output::Backhaul(id, BackhaulRequest::Admit));
         if !handshake.is_dialer {
-            self.send_hello(context, id, handshake);
+            self.send_ordered(id, handshake.encode_hello(context, false));
         }
         (self.outputs).push(Output::BackhaulPeer(id, certificate.key));
         (self.sessions).insert(
@@ -274,6 +291,10 @@ impl Gateway {
         connection: ConnectionId,
         bytes: &[u8],
     ) -> Result<(), CloseReason> {
+        if let Some(key) = self.refusals.remove_dialer(connection) {
+            import_alarms(context, key, bytes);
+            return Err(CloseReason::KeyNotTrusted);
+        }
         // The node has closed it, and the transport had more messages.
         let Some(session) = self.sessions.get_mut(&connection) else {
             return Ok(());
@@ -282,7 +303,9 @@ impl Gateway {
         let message = (session.message_budget.try_spend(context.time.now, cost))
             .then(|| BackhaulMessage::decode(bytes));
         match message.flatten().ok_or(CloseReason::InvalidMessage)? {
-            BackhaulMessage::Hello { .. } => return Err(CloseReason::InvalidMessage),
+            BackhaulMessage::Hello { .. }
+            | BackhaulMessage::Refusal { .. }
+            | BackhaulMessage::Alarms(_) => return Err(CloseReason::InvalidMessage),
             BackhaulMessage::Inventory {
                 record_ids,
                 enrolled_units,
@@ -350,7 +373,9 @@ impl Gateway {
                 (session.has_timed_out(context.now_ms)).then_some((*id, CloseReason::Timeout))
             }
         });
-        for (id, reason) in Vec::from_iter(closed) {
+        let expired = self.refusals.take_expired(context.now_ms).into_iter();
+        let expired = expired.map(|id| (id, CloseReason::KeyNotTrusted));
+        for (id, reason) in Vec::from_iter(closed.chain(expired)) {
             self.close_connection(context, id, reason);
         }
     }

@@ -41,6 +41,15 @@ pub enum BackhaulMessage<'a> {
         #[serde(with = "serde_bytes")]
         summary: &'a [u8],
     },
+    /// The acceptor's hello to a dialer whose key it does not trust. It asks for `Alarms`.
+    Refusal {
+        #[serde(with = "serde_bytes")]
+        certificate: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        signature: [u8; 64],
+    },
+    /// The emergencies and the `on_duty` of the dialer's key. The acceptor then closes the connection.
+    Alarms(#[serde(borrow)] Vec<&'a [u8]>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! A protocol moves bundles and records. The replica judges, stores and shows them.
 
+mod alarms;
 mod key_changes;
 mod message_handling;
 mod record_handling;

@@ -264,6 +264,9 @@ pub fn answer_directly(
     replica.observe_neighbour_epoch(request.hop_key_epoch);
     let is_excluded = !replica.directory.is_current(replica.get_own_key())
         || context.link.has_missed_hop_key(replica);
+    if is_excluded && collection.is_message() {
+        send_own_alarms(context, sender, unit, request);
+    }
     // Revoked devices read the fallback key, so only a node without the hop key sends its perimeter under it.
     let frame_type = if collection.is_public() || is_excluded && collection == Collection::Perimeter
     {
@@ -291,6 +294,26 @@ pub fn answer_directly(
         }
     }
     true
+}
+
+/// A device with a retired key never gets the hop key, and its unit may be in danger.
+fn send_own_alarms(context: &mut Context, sender: &mut Sender, unit: UnitId, request: &Request) {
+    let replica = &context.replica;
+    let ids = replica.list_missing_ids(request.collection, &request.listing);
+    let records = ids.iter().filter_map(|id| replica.records.get(*id));
+    let mut alarms = Vec::from_iter(
+        records
+            .filter(|record| replica.is_own_alarm(record))
+            .cloned(),
+    );
+    // The airtime may not suffice for all, and a neighbour may refuse an old one.
+    alarms.sort_by_key(|record| std::cmp::Reverse(record.time_ms));
+    for record in alarms {
+        if sender.has_airtime(context, true) {
+            let credential = Credential::TagFor(unit);
+            sender.send_directly(context, &record, credential, FrameType::Record, None);
+        }
+    }
 }
 
 fn list_missing_records(

@@ -128,6 +128,10 @@ impl Receiver {
         let is_tagged = context.is_credible(sender)
             && (context.get_receive_key(sender))
                 .is_some_and(|key| compute_record_tag(&key, id) == credential);
+        // A revoked device can send direct frames for good, under the fallback key.
+        if !is_tagged && context.replica.needs_trusted_sender(&bytes) {
+            return Err(DropReason::UnknownSender);
+        }
         let stamp_level = find_stamp_level(id, context.time.unix_ms, credential);
         let budget = match stamp_level {
             _ if is_tagged => &mut self.tag_budget,

@@ -2,7 +2,12 @@
 
 use std::sync::Arc;
 
+use firemesh_log::{MessageStamp, SignedMessage};
+use firemesh_proto::wire::sync_frame::encode_sync_frame;
+use firemesh_sync::{SyncMessage, encode_fragments};
+
 use super::*;
+use crate::radio::RadioKind;
 
 /// Issues a new key to the stopped unit `index`, and starts it on its disk.
 fn readmit_unit(mesh: &mut Mesh, index: usize) {
@@ -59,4 +64,65 @@ fn replacement_of_a_revoked_device_answers_a_tallied_order_itself() {
         })
     };
     assert!(mesh.nodes[..5].iter().all(has_new_receipt));
+}
+
+/// Returns a mesh that has changed the hop key for the retirement of the crew's key, which its device still has.
+fn start_mesh_without_the_crew(radio_kind: RadioKind, is_revoked: bool) -> Mesh {
+    let mut mesh = Mesh::start_on_radio(5, radio_kind);
+    mesh.frame_loss = 0.3;
+    let records = if is_revoked {
+        mesh.revoke_unit(CREW_INDEX)
+    } else {
+        let units = [(UnitId(CREW_INDEX as u16), mesh.make_seed())];
+        let (time_ms, seed) = (mesh.get_unix_ms() + 15_000, mesh.make_seed());
+        let rotation = (mesh.authority).rotate_with_hop_key(&units, 0, time_ms, &seed);
+        let (identities, mut records) = rotation.unwrap();
+        records.push(Record::Certificate(identities[0].certificate.clone()));
+        records
+    };
+    mesh.submit_records(4, &records);
+    mesh.run_for(40);
+    mesh
+}
+
+#[test]
+fn alarms_of_a_retired_device_arrive_after_the_change_of_the_hop_key() {
+    for radio_kind in [RadioKind::Udp, RadioKind::Hopping] {
+        for is_revoked in [false, true] {
+            let mut mesh = start_mesh_without_the_crew(radio_kind, is_revoked);
+            let emergency = raise_emergency(&mut mesh, CREW_INDEX);
+            wait_for_all(&mut mesh, 10, |node| is_open(node, emergency));
+            let (unit, state) = (UnitId(CREW_INDEX as u16), DutyState::OnDuty);
+            let on_duty = mesh.send_message(CREW_INDEX, MessageBody::Duty { unit, state });
+            let on_duty = on_duty.unwrap();
+            wait_for_all(&mut mesh, 20, |node| is_shown(node, on_duty));
+        }
+    }
+}
+
+#[test]
+fn direct_frames_of_a_revoked_device_bring_only_its_alarms() {
+    let mut mesh = start_mesh_without_the_crew(RadioKind::Udp, true);
+    mesh.frame_loss = 0.0;
+    let (identity, unit) = (
+        mesh.nodes[CREW_INDEX].identity.clone(),
+        UnitId(CREW_INDEX as u16),
+    );
+    let bodies =
+        [DutyState::OnDuty, DutyState::OffShift].map(|state| MessageBody::Duty { unit, state });
+    let mut serial = 0;
+    let shown = bodies.map(|body| {
+        serial += 1;
+        let stamp = MessageStamp {
+            serial,
+            ..MessageStamp::default()
+        };
+        let signed = SignedMessage::sign(&identity, stamp, body, None).unwrap();
+        for item in encode_fragments(false, signed.get_bytes(), 1000) {
+            mesh.inject_frame(&encode_sync_frame(unit, &SyncMessage::Fragment(&item), 0));
+        }
+        mesh.run_for(1);
+        is_shown(&mesh.nodes[0], signed.get_message().id)
+    });
+    assert_eq!(shown, [true, false]);
 }
