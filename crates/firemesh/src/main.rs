@@ -17,11 +17,12 @@ mod remote;
 mod run;
 mod sim;
 mod sweep;
+mod text_arguments;
 mod unit_name;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// Exit status for bad input or a broken harness. Status 1 means that a check failed.
 const EXIT_BAD_INPUT: u8 = 2;
@@ -118,7 +119,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
-    run_command(Arguments::parse().command).unwrap_or_else(|error| {
+    let arguments =
+        text_arguments::escape_text(&Arguments::command(), std::env::args_os().collect());
+    run_command(Arguments::parse_from(arguments).command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::from(EXIT_BAD_INPUT)
     })

@@ -39,7 +39,6 @@ pub enum EmergencyCommand {
     /// Raise an emergency for the node's unit. It stays until it is cancelled.
     Raise {
         /// What has happened, in up to 200 bytes. It needs no quotes.
-        #[arg(allow_negative_numbers = true)]
         text: Vec<String>,
         #[command(flatten)]
         client: NodeClient,
@@ -78,7 +77,7 @@ pub struct DutyArguments {
 #[command(group(ArgGroup::new("addressees").required(true).multiple(true).args(["units", "divisions", "everyone"])))]
 pub struct OrderArguments {
     /// Up to 200 bytes.
-    #[arg(required = true, allow_negative_numbers = true)]
+    #[arg(required = true)]
     text: Vec<String>,
     #[command(flatten)]
     selection: Selection,
@@ -95,7 +94,7 @@ pub struct OrderArguments {
 #[derive(Args)]
 pub struct TextArguments {
     /// Up to 200 bytes.
-    #[arg(required = true, allow_negative_numbers = true)]
+    #[arg(required = true)]
     text: Vec<String>,
     #[command(flatten)]
     client: NodeClient,

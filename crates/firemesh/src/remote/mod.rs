@@ -157,12 +157,11 @@ pub fn parse_response<T: DeserializeOwned>(response: &[u8]) -> anyhow::Result<T>
         .context("the response is not from this version of the firemesh API")
 }
 
-/// A callsign or an id precedes a name that command has given.
 fn find_unit(picture: &Picture, name: &str) -> anyhow::Result<UnitId> {
     let callsigns = (picture.iter_assignments()).map(|(id, callsign, _)| (id, callsign, id));
     let names = (picture.iter_assignments())
-        .filter_map(|(id, _, assignment)| Some((id, assignment.name.as_deref()?, id)));
-    unit_name::find_unit(callsigns, name).or_else(|_| unit_name::find_unit(names, name))
+        .filter_map(|(id, _, assignment)| Some((id, assignment.name.as_deref()?)));
+    unit_name::find_named_unit(callsigns, names, name)
 }
 
 pub fn print_text(text: &str) -> anyhow::Result<ExitCode> {
