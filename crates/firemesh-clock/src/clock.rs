@@ -1,15 +1,19 @@
 //! The node's time. Its receiver's epoch is the lower bound, and the source's longest delay above
-//! that the upper one. Neighbours move the best estimate between the two. A node without a receiver
-//! takes both bounds from their answers.
+//! that the upper one. Neighbours move the best estimate between the two. A node without a working
+//! receiver takes both bounds from their answers.
 
 mod disputes;
+mod holdover;
 
 use std::time::Duration;
 
 use firemesh_types::{Monotonic, Slot, TimeBase, TimeBound, TimeOrigin, UnitId, UnixMs};
 
 use crate::age_offset::AgeStep;
-use crate::neighbours::{Answer, MAX_TRANSIT_MICROS, Neighbours, TimeAnswer, TimeSource, is_near};
+use crate::neighbours::{
+    Answer, DRIFT_DIVISOR, HOLDOVER_HOP_COUNT, MAX_TRANSIT_MICROS, Neighbours, TimeAnswer,
+    TimeSource, is_near,
+};
 use crate::receiver::{
     JITTER_MICROS, JUMP_LIMIT_MICROS, MAX_TIME_MS, PRECISION_MICROS, Receiver,
     compute_drift_micros, is_current,
@@ -28,8 +32,6 @@ pub const BOOT_TIME_MARGIN: Duration = Duration::from_micros(400_000 + JUMP_LIMI
 const RETRACTION_DIVISOR: u32 = 4;
 const MIN_RETRACTION_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRACTION_DELAY: Duration = Duration::from_secs(60);
-/// The host's clocks drift by at most the elapsed time divided by this, which is 100 ppm.
-const DRIFT_DIVISOR: i64 = 10_000;
 /// The upper bound is rounded up to this, so that few epochs change it.
 const BOUND_RESOLUTION_MICROS: i64 = 10_000;
 /// A smaller change of the neighbours' time only reflects its truncation to milliseconds. A node that is
@@ -37,8 +39,8 @@ const BOUND_RESOLUTION_MICROS: i64 = 10_000;
 const MIN_ADVANCE_MICROS: i64 = 2000;
 /// Frames that span this long were not all read from one backlog.
 const MIN_LIVE_SPAN: Duration = Duration::from_secs(1);
-/// A node this far from a receiver gives no answer, so that nodes cannot keep each other's time.
-const MAX_HOP_COUNT: u8 = 8;
+/// Stands for an uncertainty that an answer cannot state. Clocks drift apart by this in 35 days.
+const SATURATED_UNCERTAINTY_MS: i64 = 600_000;
 
 /// One instant on all of a node's time scales.
 #[derive(Clone, Copy, Debug, Default)]
@@ -89,10 +91,17 @@ pub struct Clock {
     /// The last boot's, until this one has a time.
     previous_record: Option<TimeRecord>,
     receiver: Receiver,
+    /// The receiver has given the time since the boot.
+    has_gnss_time: bool,
+    /// When the last epoch with a fix arrived, or else the first epoch.
+    fix_read_at: Option<Monotonic>,
     max_delay_micros: i64,
     neighbours: Neighbours,
     /// The best estimate, once a receiver or a neighbour has given the time.
     base: Option<TimeBase>,
+    /// The best estimate before the last jump, and when that was.
+    abandoned: Option<(TimeBase, Monotonic)>,
+    polled_at: Monotonic,
     /// Since when the node has had any time, without which it reads no frame.
     timed_at: Monotonic,
     /// The neighbours' time, while it is ahead of the receiver's. It outlasts them, as the delay does.
@@ -101,7 +110,7 @@ pub struct Clock {
     behind_since: Option<Monotonic>,
     /// For how long most neighbours have supported it.
     support_duration: Duration,
-    /// The answer that gives the bounds of a node without a receiver.
+    /// The answer that gives the bounds of a node without a working receiver.
     answer: Option<Answer>,
     has_new_answer: bool,
     /// When the first frame and the last one with a time arrived.
@@ -123,9 +132,13 @@ impl Clock {
             host_clock: None,
             previous_record: boot.time_record,
             receiver: Receiver::default(),
+            has_gnss_time: false,
+            fix_read_at: None,
             max_delay_micros: JUMP_LIMIT_MICROS,
             neighbours: Neighbours::default(),
             base: None,
+            abandoned: None,
+            polled_at: boot.now,
             timed_at: boot.now + WALL_CLOCK_DELAY,
             correction_micros: None,
             behind_since: None,
@@ -171,7 +184,7 @@ impl Clock {
     }
 
     pub fn get_gnss_time_base(&self) -> Option<TimeBase> {
-        self.base.filter(|_| self.has_gnss_time())
+        self.base.filter(|_| self.has_working_receiver())
     }
 
     /// Returns the best estimate and the upper bound. Without a receiver or an answer there is no
@@ -182,11 +195,14 @@ impl Clock {
                 let at = self.receiver.get_measurement_instant();
                 (micros + self.max_delay_micros, at, TimeOrigin::Receiver)
             }
-            None => (
-                self.answer?.max_micros,
-                self.answer?.at,
-                TimeOrigin::Neighbours,
-            ),
+            None => {
+                let answer = self.answer?;
+                let origin = match self.has_gnss_time && answer.hop_count == HOLDOVER_HOP_COUNT {
+                    true => TimeOrigin::Receiver,
+                    false => TimeOrigin::Neighbours,
+                };
+                (answer.max_micros, answer.at, origin)
+            }
         };
         let max_micros = max_micros + (now - measured_at).as_micros() as i64 / DRIFT_DIVISOR;
         let step_count = max_micros.div_euclid(BOUND_RESOLUTION_MICROS) + 1;
@@ -251,14 +267,19 @@ impl Clock {
         now >= self.timed_at + FIRST_VOTE_DELAY
     }
 
+    /// Returns whether the receiver has given the time since the boot, although it may have stopped.
     pub fn has_gnss_time(&self) -> bool {
+        self.has_gnss_time
+    }
+
+    pub fn has_working_receiver(&self) -> bool {
         self.receiver.get_offset_micros().is_some()
     }
 
     pub fn get_time_source(&self) -> TimeSource {
         match self.base {
             None => TimeSource::WallClock,
-            Some(_) if self.has_gnss_time() => TimeSource::Gnss,
+            Some(_) if self.has_working_receiver() => TimeSource::Gnss,
             Some(_) => TimeSource::Neighbours,
         }
     }
@@ -280,14 +301,15 @@ impl Clock {
     /// Returns the node's answer to a nonce, on any link.
     pub fn build_answer(&self, now: Monotonic, hop_key_epoch: u32) -> Option<TimeAnswer> {
         let (base, bound) = self.get_interval(now)?;
-        let hop_count = match bound.origin {
-            TimeOrigin::Receiver => self.receiver.has_conflict(now).into(),
-            TimeOrigin::Neighbours => self.answer?.hop_count + 1,
+        let hop_count = match self.has_working_receiver() {
+            true => self.receiver.has_conflict(now).into(),
+            false => (self.get_current_answer(now))
+                .map_or(HOLDOVER_HOP_COUNT, |answer| answer.hop_count + 1),
         };
         Some(TimeAnswer {
             time_ms: base.to_unix_ms(now),
-            uncertainty_ms: bound.compute_uncertainty_ms(base).try_into().ok()?,
-            hop_count: Some(hop_count).filter(|count| *count < MAX_HOP_COUNT)?,
+            uncertainty_ms: (bound.compute_uncertainty_ms(base).try_into()).unwrap_or(u16::MAX),
+            hop_count,
             hop_key_epoch,
         })
     }
@@ -299,6 +321,20 @@ impl Clock {
 
     /// Takes the receiver's epoch of `epoch_ms`, which the driver read at `read_at`.
     pub fn observe_epoch(&mut self, read_at: Monotonic, epoch_ms: UnixMs) {
+        self.fix_read_at = Some(read_at);
+        self.add_epoch(read_at, epoch_ms);
+    }
+
+    /// Takes an epoch without a fix. The receiver's own oscillator has carried its time since the last.
+    pub fn observe_epoch_without_fix(&mut self, read_at: Monotonic, epoch_ms: UnixMs) {
+        if read_at - *self.fix_read_at.get_or_insert(read_at) < holdover::RECEIVER_TIMEOUT {
+            self.add_epoch(read_at, epoch_ms);
+        }
+    }
+
+    fn add_epoch(&mut self, read_at: Monotonic, epoch_ms: UnixMs) {
+        self.expire_measurements(read_at);
+        (self.receiver).set_expected_range(self.compute_expected_range(read_at));
         let mut receiver = std::mem::take(&mut self.receiver);
         let is_live = (self.frame_span).is_some_and(|(first, last)| last - first >= MIN_LIVE_SPAN);
         receiver.set_independent_time(self.base.filter(|_| is_live));
@@ -317,6 +353,7 @@ impl Clock {
             (self.neighbours, self.correction_micros) = Default::default();
         }
         self.receiver = receiver;
+        self.has_gnss_time |= self.has_working_receiver();
     }
 
     /// Takes the time in a frame that `unit` has signed. Returns whether `update` is due.
@@ -341,21 +378,30 @@ impl Clock {
         lead_micros > PRECISION_MICROS
     }
 
-    /// Takes the time of the current fix in a verified run that has come over the air.
-    pub fn observe_fix(&mut self, now: Monotonic, unit: UnitId, time_ms: UnixMs) {
+    /// Takes the time of the current fix in a verified run that has come over the air. It is a vote
+    /// only if `is_measured`, since a configured position has the time that its unit took from others.
+    pub fn observe_fix(
+        &mut self,
+        now: Monotonic,
+        unit: UnitId,
+        time_ms: UnixMs,
+        is_measured: bool,
+    ) {
         let micros = to_offset_micros(now, time_ms);
         if unit != self.own_unit
             && self
                 .base
                 .is_some_and(|base| is_near(micros - base.offset_micros))
         {
-            self.neighbours.add_fix(now, unit, micros);
-            self.judge_agreement(now, unit, micros, false);
+            self.neighbours.add_fix(now, unit, micros, is_measured);
+            if is_measured {
+                self.judge_agreement(now, unit, micros, false);
+            }
         }
     }
 
-    /// Takes the authentic answer of `unit` to a nonce that the node has sent `round_trip` ago, on any
-    /// link. The first answers need not be the majority's, so pass those to one nonce together.
+    /// Takes the authentic answer of `unit` to a nonce that the node has sent `round_trip` ago, on the
+    /// radio. The first answers need not be the majority's, so pass those to one nonce together.
     pub fn observe_answer(
         &mut self,
         now: Monotonic,
@@ -363,18 +409,57 @@ impl Clock {
         answer: TimeAnswer,
         round_trip: Duration,
     ) {
-        if unit == self.own_unit || answer.hop_count >= MAX_HOP_COUNT {
+        self.add_answer(now, unit, answer, round_trip, Some(answer.hop_key_epoch));
+    }
+
+    /// Takes the time of a peer on the backhaul, which the link's asymmetry may shift by `error`.
+    pub fn observe_remote_answer(
+        &mut self,
+        now: Monotonic,
+        unit: UnitId,
+        mut answer: TimeAnswer,
+        error: Duration,
+    ) {
+        let Some(base) = self.get_gnss_time_base() else {
+            return self.add_answer(now, unit, answer, error, None);
+        };
+        // Only the part of a difference that the link cannot explain counts against the receiver.
+        let (own_ms, error_ms) = (base.to_unix_ms(now), error.as_millis() as i64);
+        let lead_ms = answer.time_ms.saturating_sub(own_ms);
+        let lead_ms = lead_ms - lead_ms.clamp(-error_ms, error_ms);
+        answer.time_ms = own_ms.saturating_add(lead_ms);
+        if answer.hop_count < HOLDOVER_HOP_COUNT
+            && lead_ms.unsigned_abs() > JUMP_LIMIT_MICROS as u64 / 1000
+        {
+            self.observe_stale_frame(now);
+        }
+        self.add_answer(now, unit, answer, Duration::ZERO, None);
+    }
+
+    fn add_answer(
+        &mut self,
+        now: Monotonic,
+        unit: UnitId,
+        answer: TimeAnswer,
+        round_trip: Duration,
+        hop_key_epoch: Option<u32>,
+    ) {
+        if unit == self.own_unit || answer.hop_count > HOLDOVER_HOP_COUNT {
             return;
         }
         let min_micros = to_offset_micros(now, answer.time_ms);
         // The times are truncated to milliseconds.
         let round_trip_micros = round_trip.as_micros() as i64 + 2000;
+        let uncertainty_ms = match answer.uncertainty_ms {
+            u16::MAX => SATURATED_UNCERTAINTY_MS,
+            uncertainty_ms => uncertainty_ms.into(),
+        };
         let answer = Answer {
             min_micros,
             round_trip_micros,
-            max_micros: min_micros + round_trip_micros + i64::from(answer.uncertainty_ms) * 1000,
+            max_micros: min_micros + round_trip_micros + uncertainty_ms * 1000,
             hop_count: answer.hop_count,
-            hop_key_epoch: answer.hop_key_epoch,
+            hop_key_epoch,
             at: now,
         };
         self.neighbours.add_answer(unit, answer);
@@ -391,13 +476,19 @@ impl Clock {
     /// Applies what the node has observed. Call it after each epoch, and at least once in each slot.
     pub fn update(&mut self, now: Monotonic) -> Option<TimeChange> {
         self.neighbours.remove_expired(now);
+        self.expire_measurements(now);
         let micros = match self.receiver.get_offset_micros() {
             Some(receiver_micros) => self.correct_delay(now, receiver_micros),
             None => self.follow_neighbours(now)?,
         };
         let used_base = self.get_time_base(now);
-        self.timed_at = self.timed_at.min(now);
         let previous = self.base;
+        if previous.is_none()
+            || self.has_working_receiver()
+            || self.get_current_answer(now).is_some()
+        {
+            self.timed_at = self.timed_at.min(now);
+        }
         if !previous.is_some_and(|base| is_current(base, micros)) {
             self.base = Some(TimeBase {
                 offset_micros: micros,
@@ -405,7 +496,9 @@ impl Clock {
         }
         let step_micros = used_base.map_or(0, |base| micros - base.offset_micros);
         let has_jumped = step_micros.abs() > JUMP_LIMIT_MICROS;
-        self.judge_time(now, previous.filter(|_| has_jumped));
+        let abandoned = previous.filter(|_| has_jumped);
+        self.abandoned = abandoned.map(|base| (base, now)).or(self.abandoned);
+        self.judge_time(now, abandoned);
         let age_step = match previous {
             Some(_) if !has_jumped => return None,
             Some(_) => Some(AgeStep {
@@ -426,8 +519,11 @@ impl Clock {
     fn correct_delay(&mut self, now: Monotonic, receiver_micros: i64) -> i64 {
         let interval = now - std::mem::replace(&mut self.updated_at, now);
         let held = (self.correction_micros).map(|micros| micros - compute_drift_micros(interval));
-        let majority =
-            (self.neighbours).find_majority_micros(now, receiver_micros, self.wall_micros);
+        let majority = (self.neighbours).find_majority_micros(
+            now,
+            receiver_micros,
+            self.compute_min_wall_micros(now),
+        );
         let is_behind = (majority.zip(held))
             .is_some_and(|(majority, held)| majority.max(receiver_micros) < held - JITTER_MICROS);
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
@@ -445,19 +541,25 @@ impl Clock {
         (self.correction_micros.unwrap_or(receiver_micros)).min(receiver_micros + JUMP_LIMIT_MICROS)
     }
 
-    /// Returns the best estimate without a receiver. Frames can be replays, so they only advance
-    /// it, and not beyond the answers' bound.
+    /// Returns the best estimate without a working receiver. Frames can be replays, so they only
+    /// advance it, and not beyond the answers' bound.
     fn follow_neighbours(&mut self, now: Monotonic) -> Option<i64> {
         let held = self.base.map(|base| base.offset_micros);
         let new_answer = std::mem::take(&mut self.has_new_answer)
-            .then(|| self.neighbours.find_median_answer(self.wall_micros))
+            .then(|| self.select_answer(now))
             .flatten();
         self.answer = new_answer.or(self.answer);
-        let is_possible = |micros: &i64| {
-            self.answer
-                .is_none_or(|answer| *micros <= answer.max_micros)
+        let is_possible = |(has_receiver, micros): &(bool, i64)| {
+            // A sender without a receiver may follow this node, and both would then follow the faster clock.
+            let is_confirmed = |answer: Answer| {
+                *micros <= answer.min_micros + answer.round_trip_micros + PRECISION_MICROS
+            };
+            (self.answer).is_none_or(|answer| {
+                *micros <= answer.compute_max_micros(now) && (*has_receiver || is_confirmed(answer))
+            })
         };
         let heard = (self.neighbours.find_shared_micros(now).filter(is_possible))
+            .map(|(_, micros)| micros)
             .max(self.answer.map(|answer| answer.min_micros))?;
         let is_kept = |held: &i64| {
             let is_too_late = |answer: Answer| {

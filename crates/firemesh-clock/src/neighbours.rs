@@ -20,7 +20,13 @@ const REPLACEMENT_AGE: Duration = Duration::from_millis(1500);
 pub(crate) const RECENT: Duration = Duration::from_secs(4);
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(10);
 /// It spans several requests, so that lost answers rarely change a majority.
-const ANSWER_LIFETIME: Duration = Duration::from_secs(20);
+pub(crate) const ANSWER_LIFETIME: Duration = Duration::from_secs(20);
+/// The answer that a node follows links it to a receiver for this long, which spans a lost renewal.
+const CURRENT_ANSWER_AGE: Duration = Duration::from_secs(150);
+/// The hop count of a time that no working receiver is known to measure.
+pub(crate) const HOLDOVER_HOP_COUNT: u8 = 8;
+/// The host's clocks drift by at most the elapsed time divided by this, which is 100 ppm.
+pub(crate) const DRIFT_DIVISOR: i64 = 10_000;
 
 /// Where the time in a frame comes from, by increasing credibility.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, FromRepr)]
@@ -38,9 +44,9 @@ pub enum TimeSource {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimeAnswer {
     pub time_ms: UnixMs,
-    /// The upper bound less `time_ms`.
+    /// The upper bound less `time_ms`. It saturates.
     pub uncertainty_ms: u16,
-    /// From the nearest receiver. It is 0 for the node's own.
+    /// From the nearest receiver. It is 0 for the node's own, and at most `HOLDOVER_HOP_COUNT`.
     pub hop_count: u8,
     /// Of the hop key that the node uses.
     pub hop_key_epoch: u32,
@@ -59,13 +65,32 @@ pub(crate) struct Answer {
     pub round_trip_micros: i64,
     pub max_micros: i64,
     pub hop_count: u8,
-    pub hop_key_epoch: u32,
+    /// `None` if the sender does not share the node's radio.
+    pub hop_key_epoch: Option<u32>,
     pub at: Monotonic,
+}
+
+impl Answer {
+    /// Returns the upper bound with the drift since the answer.
+    pub fn compute_max_micros(&self, now: Monotonic) -> i64 {
+        self.max_micros + (now - self.at).as_micros() as i64 / DRIFT_DIVISOR
+    }
+
+    /// Saturates as `TimeAnswer::uncertainty_ms` does.
+    pub fn compute_width_micros(&self, now: Monotonic) -> i64 {
+        (self.compute_max_micros(now) - self.min_micros).clamp(0, i64::from(u16::MAX) * 1000)
+    }
+
+    pub fn is_current(&self, now: Monotonic) -> bool {
+        self.hop_count < HOLDOVER_HOP_COUNT && now - self.at < CURRENT_ANSWER_AGE
+    }
 }
 
 #[derive(Clone, Copy, Default)]
 struct Unit {
     fix: Option<Sample>,
+    /// False if the unit may have dated its fix by other units' time.
+    is_fix_measured: bool,
     /// The last that the node has learned is that the unit shares its time.
     is_agreeing: bool,
 }
@@ -89,8 +114,10 @@ impl Neighbours {
         replace_sample(&mut frame.0, now, micros);
     }
 
-    pub fn add_fix(&mut self, now: Monotonic, unit: UnitId, micros: i64) {
-        replace_sample(&mut self.get_unit(unit).fix, now, micros);
+    pub fn add_fix(&mut self, now: Monotonic, unit: UnitId, micros: i64, is_measured: bool) {
+        let unit = self.get_unit(unit);
+        unit.is_fix_measured = is_measured;
+        replace_sample(&mut unit.fix, now, micros);
     }
 
     pub fn add_answer(&mut self, unit: UnitId, answer: Answer) {
@@ -111,6 +138,11 @@ impl Neighbours {
         self.agreeing_count += usize::from(is_agreeing);
         self.agreeing_count -= usize::from(was_agreeing);
         self.agreed_at = is_agreeing.then_some(now).or(self.agreed_at);
+    }
+
+    pub fn clear_agreements(&mut self) {
+        (self.units.iter_mut()).for_each(|unit| unit.is_agreeing = false);
+        self.agreeing_count = 0;
     }
 
     pub fn prefetch_unit(&self, unit: UnitId) {
@@ -224,18 +256,19 @@ impl Neighbours {
     }
 
     /// Returns the sorted times of the units with a receiver that are after `max_micros`, or whose
-    /// answer `is_earlier`.
+    /// answer `is_earlier`. An answer of another unit counts if `is_relayed_vote`.
     pub fn list_dissenting_micros(
         &self,
         now: Monotonic,
         max_micros: i64,
         is_earlier: impl Fn(&Answer) -> bool,
+        is_relayed_vote: impl Fn(&Answer) -> bool,
     ) -> Vec<i64> {
         let frames = (self.iter_frames(now, SAMPLE_LIFETIME))
             .filter(|(_, micros, source)| *source == TimeSource::Gnss && *micros > max_micros)
             .map(|(unit, micros, _)| (unit, micros));
         let answers = (self.iter_answers())
-            .filter(|(_, answer)| answer.hop_count == 0)
+            .filter(|(_, answer)| answer.hop_count == 0 || is_relayed_vote(answer))
             .filter(|(_, answer)| answer.min_micros > max_micros || is_earlier(answer))
             .map(|(unit, answer)| (unit, answer.min_micros));
         let dissenters = frames
@@ -247,32 +280,33 @@ impl Neighbours {
     }
 
     /// Returns the latest time that two frames' senders have reached, or the only one. A replay is
-    /// earlier, and one unit that is ahead does not count. Senders with a receiver come first.
-    pub fn find_shared_micros(&self, now: Monotonic) -> Option<i64> {
+    /// earlier, and one unit that is ahead does not count. Senders with a receiver come first, and the flag is true for their time.
+    pub fn find_shared_micros(&self, now: Monotonic) -> Option<(bool, i64)> {
         let frames = self.iter_frames(now, SAMPLE_LIFETIME);
         let mut times =
             Vec::from_iter(frames.map(|(_, micros, source)| (source == TimeSource::Gnss, micros)));
         times.sort_unstable();
         let (has_receiver, latest_micros) = times.pop()?;
         let second = times.pop().filter(|(other, _)| *other == has_receiver);
-        Some(second.map_or(latest_micros, |(_, micros)| micros))
+        Some(second.unwrap_or((has_receiver, latest_micros)))
     }
 
     /// Returns the median answer of the units nearest to a receiver, with the highest upper bound of
-    /// those that share its time. The wall clock decides a tie.
-    pub fn find_median_answer(&self, wall_micros: i64) -> Option<Answer> {
-        let hop_count = self.answers.values().map(|answer| answer.hop_count).min()?;
-        let mut answers = Vec::from_iter(self.answers.values().copied());
-        answers.retain(|answer| answer.hop_count == hop_count);
-        answers.sort_unstable_by_key(|answer| answer.min_micros);
-        let median = [answers.len() / 2, (answers.len() - 1) / 2].map(|index| answers[index]);
-        let is_lower = supports(wall_micros, median[1].min_micros, median[0].min_micros);
-        let median = median[usize::from(is_lower)];
-        answers.retain(|answer| is_same_time(answer.min_micros, median.min_micros));
-        Some(Answer {
-            max_micros: answers.iter().map(|answer| answer.max_micros).max()?,
-            ..median
-        })
+    /// those that share its time. The wall clock decides a tie, also with units that are further away.
+    pub fn find_median_answer(
+        &self,
+        wall_micros: i64,
+        is_counted: impl Fn(&Answer) -> bool,
+    ) -> Option<Answer> {
+        let answers = Vec::from_iter(self.answers.values().copied().filter(is_counted));
+        let nearest = find_nearest_median(answers.clone(), wall_micros)?;
+        let (agreeing, mut others): (Vec<_>, Vec<_>) = (answers.into_iter())
+            .partition(|answer| is_same_time(answer.min_micros, nearest.min_micros));
+        others.retain(|answer| supports(wall_micros, answer.min_micros, nearest.min_micros));
+        match others.len() >= agreeing.len() {
+            true => find_nearest_median(others, wall_micros),
+            false => Some(nearest),
+        }
     }
 
     fn iter_fixes(
@@ -281,6 +315,7 @@ impl Neighbours {
         lifetime: Duration,
     ) -> impl Iterator<Item = (UnitId, i64)> {
         std::iter::zip((0..).map(UnitId), &self.units)
+            .filter(|(_, unit)| unit.is_fix_measured)
             .filter_map(move |(id, unit)| Some((id, get_micros(unit.fix, now, lifetime)?)))
     }
 
@@ -290,6 +325,20 @@ impl Neighbours {
         }
         &mut self.units[unit.to_index()]
     }
+}
+
+fn find_nearest_median(mut answers: Vec<Answer>, wall_micros: i64) -> Option<Answer> {
+    let hop_count = answers.iter().map(|answer| answer.hop_count).min()?;
+    answers.retain(|answer| answer.hop_count == hop_count);
+    answers.sort_unstable_by_key(|answer| answer.min_micros);
+    let median = [answers.len() / 2, (answers.len() - 1) / 2].map(|index| answers[index]);
+    let is_lower = supports(wall_micros, median[1].min_micros, median[0].min_micros);
+    let median = median[usize::from(is_lower)];
+    answers.retain(|answer| is_same_time(answer.min_micros, median.min_micros));
+    Some(Answer {
+        max_micros: answers.iter().map(|answer| answer.max_micros).max()?,
+        ..median
+    })
 }
 
 /// Returns whether a unit whose time arrives `lead_micros` ahead can share the node's.

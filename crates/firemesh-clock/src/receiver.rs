@@ -5,6 +5,7 @@
 //! oscillator drifts. Any larger change is a step, which needs confirmation.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use firemesh_types::{Monotonic, TimeBase, UnixMs};
@@ -50,6 +51,8 @@ pub struct Receiver {
     /// When an epoch last fitted `offset_micros`.
     measured_at: Monotonic,
     independent_base: Option<TimeBase>,
+    /// The offsets at which a receiver that has stopped may return without a step.
+    expected_range: Option<RangeInclusive<i64>>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +68,20 @@ impl Receiver {
         self.offset_micros
     }
 
+    /// Forgets the offset, so that the next epochs set it again.
+    pub fn take_offset_micros(&mut self) -> Option<i64> {
+        (self.peak, self.conflict_started_at) = (None, None);
+        self.offset_micros.take()
+    }
+
+    pub fn set_expected_range(&mut self, range: Option<RangeInclusive<i64>>) {
+        self.expected_range = range;
+    }
+
+    fn is_expected(&self, offset_micros: i64) -> bool {
+        (self.expected_range.as_ref()).is_none_or(|range| range.contains(&offset_micros))
+    }
+
     /// Returns since when only the monotonic clock has carried the time.
     pub fn get_measurement_instant(&self) -> Monotonic {
         self.measured_at
@@ -72,16 +89,17 @@ impl Receiver {
 
     /// Returns whether the receiver's newest epochs contradict the carried time.
     pub fn has_conflict(&self, now: Monotonic) -> bool {
-        let (Some(started_at), Some(offset_micros), Some(last)) = (
-            self.conflict_started_at,
-            self.offset_micros,
-            self.outliers.back(),
-        ) else {
+        let Some(last) = (self.outliers.back()).filter(|last| now - last.at < OUTLIER_LIFETIME)
+        else {
             return false;
         };
-        now - last.at < OUTLIER_LIFETIME
-            && (last.at - started_at >= CONFLICT_DELAY
-                || last.offset_micros.abs_diff(offset_micros) > JUMP_LIMIT_MICROS as u64)
+        let Some(offset_micros) = self.offset_micros else {
+            return !self.is_expected(last.offset_micros);
+        };
+        self.conflict_started_at.is_some_and(|started_at| {
+            last.at - started_at >= CONFLICT_DELAY
+                || last.offset_micros.abs_diff(offset_micros) > JUMP_LIMIT_MICROS as u64
+        })
     }
 
     /// Spares the wait for a second epoch if the first is live according to `time_base`.
@@ -110,7 +128,8 @@ impl Receiver {
         (self.outliers).retain(|other| now - other.at < OUTLIER_LIFETIME);
         let Some(offset_micros) = self.offset_micros else {
             match self.find_first_offset(sample) {
-                Some(offset_micros) => self.set_offset(offset_micros),
+                Some(micros) if self.is_expected(micros) => self.set_offset(micros),
+                Some(_) => return self.try_step(sample, allows_step),
                 None => self.add_outlier(sample),
             }
             return false;
@@ -136,6 +155,10 @@ impl Receiver {
             }
             return false;
         }
+        self.try_step(sample, allows_step)
+    }
+
+    fn try_step(&mut self, sample: Sample, allows_step: impl FnOnce(i64) -> bool) -> bool {
         self.add_outlier(sample);
         let Some(offset_micros) = self.find_step_offset(sample) else {
             return false;

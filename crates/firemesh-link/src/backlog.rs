@@ -39,6 +39,11 @@ impl Backlog {
         }
     }
 
+    /// Returns whether the estimate rests on stale frames alone, which neighbours with an earlier time send too.
+    pub fn has_only_stale_frames(&self, now_ms: Ms) -> bool {
+        now_ms - self.fresh_frame_ms > RECENT_MS && now_ms - self.stale_frame_ms <= RECENT_MS
+    }
+
     /// Takes what the neighbours' fresh frames show.
     pub fn set_contention(&mut self, now_ms: Ms, contention: f64) {
         self.drain_queue(now_ms);

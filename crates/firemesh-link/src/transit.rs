@@ -17,11 +17,17 @@ const MIN_STEADY_COUNT: u32 = 8;
 const MAX_EXCESS_MS: Ms = 3000;
 /// A radio's latency reorders no more frames than this, so a lower sequence number follows a restart.
 const MAX_REORDERED_COUNT: u16 = 8;
+/// Two clocks drift apart by at most the elapsed time divided by this, which is 200 ppm.
+const DRIFT_DIVISOR: Ms = 5000;
+/// A least transit time that no frame has reached for this long rises by that drift.
+const MAX_MINIMUM_AGE_MS: Ms = 300_000;
 
 /// A transit time is this node's monotonic time less the sender's, of which a frame has the low bits.
 #[derive(Clone, Copy)]
 pub struct Transit {
     min_ms: Ms,
+    /// Since when the clocks may have drifted from `min_ms`.
+    measured_ms: Ms,
     sequence: u16,
     steady: SteadyFrames,
 }
@@ -51,6 +57,7 @@ impl Transit {
         let transit_ms = now_ms - Ms::from(uptime_ms);
         Self {
             min_ms: transit_ms,
+            measured_ms: now_ms,
             sequence,
             steady: SteadyFrames::new(now_ms, transit_ms),
         }
@@ -58,6 +65,10 @@ impl Transit {
 
     /// Takes a signed frame. Returns by how much its transit time exceeds the constant part.
     pub fn observe_frame(&mut self, now_ms: Ms, sequence: u16, uptime_ms: u16) -> Ms {
+        if now_ms - self.measured_ms >= MAX_MINIMUM_AGE_MS {
+            self.min_ms += (now_ms - self.measured_ms) / DRIFT_DIVISOR;
+            self.measured_ms = now_ms;
+        }
         let excess_ms = self.measure_excess_ms(now_ms, uptime_ms);
         if excess_ms > MAX_EXCESS_MS || sequence < self.sequence.saturating_sub(MAX_REORDERED_COUNT)
         {
@@ -79,7 +90,9 @@ impl Transit {
         {
             self.min_ms = steady.min_ms;
         }
-        self.min_ms = self.min_ms.min(transit_ms);
+        if transit_ms <= self.min_ms {
+            (self.min_ms, self.measured_ms) = (transit_ms, now_ms);
+        }
         transit_ms - self.min_ms
     }
 
@@ -121,6 +134,21 @@ mod tests {
     fn an_increase_counts_as_a_queue_unless_it_is_constant() {
         assert_eq!(measure_excess_ms(&[200, 240]), Some(240));
         assert_eq!(measure_excess_ms(&[200, 210]), Some(10));
+    }
+
+    #[test]
+    fn drift_during_a_silence_is_no_delay() {
+        for (silence_s, drift_ppm) in [(3600, 100), (14 * 3600, 40), (14 * 86_400, 2), (3600, -200)]
+        {
+            let mut transit = Transit::new(0, 0, 0);
+            let now_ms = silence_s * 1000;
+            let uptime_ms = now_ms - silence_s * drift_ppm / 1000;
+            assert_eq!(transit.observe_frame(now_ms, 1, uptime_ms as u16), 0);
+            assert_eq!(
+                transit.observe_frame(now_ms + 300, 2, uptime_ms as u16),
+                300
+            );
+        }
     }
 
     #[test]

@@ -6,7 +6,9 @@ use std::time::Duration;
 use firemesh_types::{Monotonic, TimeBase, UnitId};
 
 use super::Clock;
-use crate::neighbours::{Answer, MAX_TRANSIT_MICROS, RECENT, TimeSource, is_same_time, supports};
+use crate::neighbours::{
+    Answer, HOLDOVER_HOP_COUNT, MAX_TRANSIT_MICROS, RECENT, TimeSource, is_same_time, supports,
+};
 use crate::receiver::{CONFLICT_MICROS, JUMP_LIMIT_MICROS};
 
 /// After its first time, the node waits this long for the answers that could outvote it.
@@ -17,6 +19,8 @@ const MAX_MINORITY_COUNT: usize = 3;
 const MAX_OUTVOTED_COUNT: usize = 16;
 /// No frame waits this long for the air.
 const MAX_QUEUE_DELAY_MICROS: i64 = 60_000_000;
+/// A frame that is this late shows the drift of a node that has had no recent answer.
+const MAX_HOLDOVER_DELAY_MICROS: i64 = 1_000_000;
 /// Stale frames must arrive for this long, and no unit agree, to be a conflict.
 const CONFLICT_DELAY: Duration = Duration::from_secs(3);
 const CONFLICT_MEMORY: Duration = Duration::from_secs(10);
@@ -74,7 +78,7 @@ impl Clock {
         });
         disputes.is_outvoted
             || disputes.is_in_minority
-            || self.has_gnss_time()
+            || self.has_working_receiver()
                 && self.neighbours.agreed_at.is_none()
                 && (has_stale_frames || disputes.has_left_shared_time)
     }
@@ -88,14 +92,15 @@ impl Clock {
                 now,
                 micros + JUMP_LIMIT_MICROS,
                 |answer| answer.min_micros + JUMP_LIMIT_MICROS < micros,
+                |answer| self.is_supported_dissent(now, answer),
             );
             return times
                 .get(times.len() / 2)
                 .map(|other| (other - micros) / 1000);
         }
-        let is_confirmed = match self.has_gnss_time() {
+        let is_confirmed = match self.has_working_receiver() {
             true => (self.neighbours.agreed_at).is_some_and(|at| now - at < VOTING_PERIOD),
-            false => self.answer.is_some(),
+            false => (self.answer).is_some_and(|answer| answer.hop_count < HOLDOVER_HOP_COUNT),
         };
         is_confirmed.then_some(0)
     }
@@ -105,7 +110,7 @@ impl Clock {
         self.disputes.has_dissent || self.disputes.is_outvoted || self.disputes.is_in_minority
     }
 
-    /// Takes a frame that is too old to use. Anyone can send one, so it only informs the operator.
+    /// Takes a frame that is too old to use. Anyone can send one, so it only informs the operator, or prompts a challenge.
     pub fn observe_stale_frame(&mut self, now: Monotonic) {
         let span = (self.disputes.stale_span).filter(|(_, last)| now - *last < CONFLICT_MEMORY);
         self.disputes.stale_span = Some((span.map_or(now, |(first, _)| first), now));
@@ -127,10 +132,12 @@ impl Clock {
     /// Returns the latest hop key that half of the answers with the node's time have reached, if
     /// those are most of the answers, and two at least.
     pub fn find_agreed_hop_key_epoch(&self) -> Option<u32> {
-        let (base, answers) = (self.base?, self.neighbours.iter_answers());
+        let base = self.base?;
+        let answers =
+            (self.neighbours.iter_answers()).filter(|(_, answer)| answer.hop_key_epoch.is_some());
         let agreeing = (answers.clone().map(|(_, answer)| answer))
             .filter(|answer| is_same_time(answer.min_micros, base.offset_micros));
-        let mut epochs = Vec::from_iter(agreeing.map(|answer| answer.hop_key_epoch));
+        let mut epochs = Vec::from_iter(agreeing.filter_map(|answer| answer.hop_key_epoch));
         epochs.sort_unstable();
         (epochs.len() >= 2 && 2 * epochs.len() > answers.count()).then(|| epochs[epochs.len() / 2])
     }
@@ -174,16 +181,35 @@ impl Clock {
         };
         let is_confirmed = is_same_time(micros, self.wall_micros)
             || abandoned.is_some_and(|base| supports(self.wall_micros, micros, base.offset_micros))
-            || (self.neighbours.iter_answers())
-                .any(|(_, answer)| is_same_time(answer.min_micros, micros));
+            || (self.neighbours.iter_answers()).any(|(_, answer)| {
+                // A unit without a receiver may have taken the time from this node's.
+                (answer.hop_count == 0 || !self.has_working_receiver())
+                    && is_same_time(answer.min_micros, micros)
+            });
         self.disputes.is_step_unconfirmed |=
             abandoned.is_some_and(|base| base.offset_micros > micros);
         self.disputes.is_step_unconfirmed &= !is_confirmed;
         let Some(receiver_micros) = self.receiver.get_offset_micros() else {
-            let mut frames = self.neighbours.iter_frames(now, RECENT);
-            self.disputes.has_dissent = frames.any(|(_, other, _)| !is_same_time(other, micros));
+            let max_delay_micros = match self.answer {
+                Some(answer) if !answer.is_current(now) => MAX_HOLDOVER_DELAY_MICROS,
+                _ => MAX_TRANSIT_MICROS,
+            };
+            let has_dissent = (self.neighbours.iter_frames(now, RECENT)).any(|(_, other, _)| {
+                !(-max_delay_micros..=CONFLICT_MICROS).contains(&(other - micros))
+            });
+            // Only broadcasts state a signed time, and a receiver among stale frames may send none.
+            let has_dissent = has_dissent
+                || (self.disputes.stale_span).is_some_and(|(_, last)| now - last < RECENT)
+                    && (self.neighbours.iter_frames(now, RECENT))
+                        .all(|(.., source)| source != TimeSource::Gnss);
+            self.disputes.has_dissent = has_dissent;
+            // The vote against a receiver that has stopped holds until an answer replaces its time.
+            let is_vote_kept = has_dissent && self.get_current_answer(now).is_none();
+            self.disputes.is_outvoted &= is_vote_kept;
+            self.disputes.is_in_minority &= is_vote_kept;
             return;
         };
+        let is_vote_open = now - *self.disputes.receiver_set_at.get_or_insert(now) < VOTING_PERIOD;
         let agreeing_count = self.neighbours.agreeing_count;
         // Returns the wall clock's vote for `other`, or `None` if no majority for `other` may stop the node.
         let weigh_wall_clock = |other: i64| {
@@ -197,7 +223,10 @@ impl Clock {
         };
         let is_majority = |is_earlier: &dyn Fn(&Answer) -> bool| {
             let max_micros = receiver_micros + JUMP_LIMIT_MICROS;
-            let times = (self.neighbours).list_dissenting_micros(now, max_micros, is_earlier);
+            let times =
+                (self.neighbours).list_dissenting_micros(now, max_micros, is_earlier, |answer| {
+                    self.is_supported_dissent(now, answer)
+                });
             let wall_count = times
                 .get(times.len() / 2)
                 .and_then(|other| weigh_wall_clock(*other));
@@ -212,7 +241,6 @@ impl Clock {
                     && !self.neighbours.is_agreeing(unit)
                     && weigh_wall_clock(other).is_some()
             });
-        let is_vote_open = now - *self.disputes.receiver_set_at.get_or_insert(now) < VOTING_PERIOD;
         let is_outvoted = is_majority(&|answer| {
             answer.min_micros + answer.round_trip_micros + JUMP_LIMIT_MICROS < receiver_micros
         });

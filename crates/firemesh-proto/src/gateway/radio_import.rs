@@ -3,6 +3,8 @@
 //! A bundle cannot be split, and its members change with each signature. When not all fit, those go that
 //! refresh the stalest units per byte. journal/imports.md compares the rules.
 
+use std::collections::BTreeMap;
+
 use firemesh_dissemination::context::Received;
 use firemesh_dissemination::state::load::{IMPORT_REDUNDANCY, IMPORT_SHARE, IMPORTED_RUN_BYTES};
 use firemesh_log::VerifiedBundle;
@@ -20,6 +22,8 @@ const MIN_IMPORT_SHARE: f64 = 0.03;
 const CONGESTION_RANGE: [f64; 2] = [1.5, 3.0];
 /// An older bundle would lose the forwarders of its slot on the way, and its units' next runs are near.
 const MAX_FRESH_AGE_MS: Ms = 1600;
+/// If a unit's runs keep arriving late, the next is no fresher. Each then counts as fresh for this long.
+const MIN_FRESH_DURATION_MS: Ms = 400;
 /// From this age on, a unit's head may be its last.
 const MIN_FINAL_AGE_MS: Ms = LIVE_MS.midpoint(SILENCE_MS);
 const SELECTION_INTERVAL_MS: Ms = 50;
@@ -34,6 +38,8 @@ pub struct RadioImport {
     candidates: Vec<Candidate>,
     /// By unit: the newest slot that the radio has carried.
     carried_slots: Vec<Slot>,
+    /// By unit: how old its last run was when it arrived.
+    arrival_ages_ms: BTreeMap<UnitId, Ms>,
     /// The slot of the first import. Another gateway may have sent any run before it.
     first_slot: Slot,
     budget: ImportBudget,
@@ -45,6 +51,8 @@ pub struct RadioImport {
 struct Candidate {
     item: Received,
     slot: Slot,
+    /// `NEVER` until its first selection.
+    max_fresh_age_ms: Ms,
     /// The members whose head it is, and of which the radio has carried only older runs.
     units: Vec<UnitId>,
 }
@@ -54,6 +62,7 @@ impl Default for RadioImport {
         Self {
             candidates: Vec::new(),
             carried_slots: Vec::new(),
+            arrival_ages_ms: BTreeMap::new(),
             first_slot: Slot::MAX,
             budget: ImportBudget::default(),
             selected_ms: NEVER,
@@ -69,6 +78,7 @@ impl RadioImport {
         self.candidates.push(Candidate {
             item,
             slot: bundle.slot(),
+            max_fresh_age_ms: NEVER,
             units: list_units(bundle),
         });
     }
@@ -97,6 +107,9 @@ impl RadioImport {
         let cycle_s = context.load.imported_unit_count as f64 * IMPORTED_RUN_BYTES / rate;
         let mut ranked = Vec::new();
         for mut candidate in std::mem::take(&mut self.candidates) {
+            if candidate.max_fresh_age_ms == NEVER {
+                candidate.max_fresh_age_ms = self.observe_arrival(context, &candidate);
+            }
             let (item, ledger) = (&candidate.item, &context.replica.ledger);
             candidate.units.retain(|unit| {
                 (ledger.get_head(*unit)).is_some_and(|head| head.item.id == item.id)
@@ -130,8 +143,18 @@ impl RadioImport {
         }
     }
 
+    /// Returns the age up to which a new candidate counts as fresh.
+    fn observe_arrival(&mut self, context: &Context, candidate: &Candidate) -> Ms {
+        let age_ms = context.get_slot_age_ms(candidate.slot);
+        let usual_ages_ms = (candidate.units.iter())
+            .map(|unit| age_ms.min(self.arrival_ages_ms.insert(*unit, age_ms).unwrap_or(0)));
+        MAX_FRESH_AGE_MS.max(usual_ages_ms.max().unwrap_or(0) + MIN_FRESH_DURATION_MS)
+    }
+
     fn carry_bundle(&mut self, context: &mut Context, candidate: Candidate, is_own: bool) {
-        let Candidate { item, slot, units } = candidate;
+        let Candidate {
+            item, slot, units, ..
+        } = candidate;
         self.set_carried_slot(&units, slot);
         if (context.store.get(item.id))
             .is_none_or(|held| held.bytes == item.bytes && held.live.is_none())
@@ -143,7 +166,7 @@ impl RadioImport {
     /// Returns the staleness at which a bundle of this length that is full of such units is worth as much.
     fn compute_staleness_s(&self, context: &Context, candidate: &Candidate) -> f64 {
         let age_ms = context.get_slot_age_ms(candidate.slot);
-        if (MAX_FRESH_AGE_MS..MIN_FINAL_AGE_MS).contains(&age_ms) {
+        if (candidate.max_fresh_age_ms..MIN_FINAL_AGE_MS).contains(&age_ms) {
             return 0.0;
         }
         // A gateway that has restarted would otherwise take every unit for overdue, and send in no useful order.

@@ -86,8 +86,8 @@ impl Admission {
             .ok_or(DropReason::Malformed)?;
         let (stamp, body) =
             (message.get(HEADER_BYTES..).and_then(Stamp::decode)).ok_or(DropReason::Malformed)?;
-        // A node without GNSS time takes its time from these frames.
-        if context.replica.clock.has_gnss_time() {
+        // A node without a working receiver takes its time from these frames.
+        if context.replica.clock.has_working_receiver() {
             check_time(context, unit, expand_time(stamp.time, context.time.unix_ms)).inspect_err(
                 |_| {
                     self.time_evidence

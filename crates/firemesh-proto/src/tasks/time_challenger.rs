@@ -1,4 +1,4 @@
-//! Asks the neighbours for their time, and answers them. A node asks if it has no GNSS time, or if
+//! Asks the neighbours for their time, and answers them. A node asks if it has no working receiver, or if
 //! only an answer tells a majority from a replay. Nodes whose receivers agree never ask.
 
 use std::collections::VecDeque;
@@ -154,7 +154,7 @@ impl TimeChallenger {
         let is_key_doubted = now_ms - self.earlier_key_ms < KEY_DOUBT_MS
             && schedule.is_in_fallback_window()
             && schedule.is_key_early(clock.get_wall_clock_ms(context.time.now));
-        let is_urgent = is_key_doubted || clock.has_gnss_time() && clock.has_dissent();
+        let is_urgent = is_key_doubted || clock.has_working_receiver() && clock.has_dissent();
         let needs_answer = match clock.get_time_source() {
             TimeSource::Gnss => !clock.is_time_confirmed(),
             TimeSource::Neighbours => {
@@ -271,7 +271,11 @@ impl TimeChallenger {
         let frame =
             AnswerFrame { requester, answer }.encode(context.get_own_unit(), &key, challenge);
         tracing::debug!(%requester, "time answer sent");
-        context.transmit(frame, FrameType::Record, Ticket::None);
+        // The frames of a requester that is behind stay stale until it has this answer.
+        match (context.link.radio.backlog).has_only_stale_frames(context.now_ms) {
+            true => context.transmit_at_once(frame, FrameType::Record, Ticket::None),
+            false => context.transmit(frame, FrameType::Record, Ticket::None),
+        }
         Ok(())
     }
 }

@@ -206,7 +206,7 @@ fn unit_whose_receiver_gives_no_time_is_known_across_the_mesh_and_a_listener_is_
 }
 
 #[test]
-fn listeners_show_true_ages_up_to_eight_hops_from_a_receiver() {
+fn listeners_show_true_ages_up_to_nine_hops_from_a_receiver() {
     let mut mesh = Mesh::new(&[Crew; 10], 500);
     mesh.is_chain = true;
     for node in &mut mesh.nodes[1..] {
@@ -214,7 +214,7 @@ fn listeners_show_true_ages_up_to_eight_hops_from_a_receiver() {
     }
     mesh.start_nodes();
     mesh.run_for(80);
-    for observer in 1..=8 {
+    for observer in 1..=9 {
         let bound = mesh.nodes[observer].time_bound.expect("an answer has come");
         assert_eq!(bound.origin, TimeOrigin::Neighbours);
         mesh.assert_age_is_true(observer, 0, 200);
@@ -222,7 +222,6 @@ fn listeners_show_true_ages_up_to_eight_hops_from_a_receiver() {
             mesh.get_max_age_ms(observer, 0) >= Some(mesh.get_true_age_ms(observer, 0).unwrap())
         );
     }
-    assert_eq!(mesh.nodes[9].time_base, None);
 }
 
 #[test]

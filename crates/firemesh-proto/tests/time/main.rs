@@ -2,6 +2,7 @@
 
 mod corrections;
 mod delays;
+mod followers;
 mod future_fixes;
 mod jumps;
 mod leads;

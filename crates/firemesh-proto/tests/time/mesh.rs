@@ -171,6 +171,18 @@ impl Mesh {
         self.nodes[index].handle_input(now, Input::PositionSourceStarted { max_delay: None });
     }
 
+    pub fn set_fixed_position(&mut self, index: usize) {
+        let position = GnssFix {
+            latitude_deg: 40.0,
+            longitude_deg: -120.0,
+            altitude_hae_m: None,
+            ground_velocity_mps: None,
+            climb_mps: None,
+        };
+        let now = self.get_now();
+        self.nodes[index].handle_input(now, Input::FixedPosition(position));
+    }
+
     pub fn kill_node(&mut self, index: usize) {
         self.nodes[index].protocol = None;
         self.nodes[index].outputs.clear();

@@ -2,7 +2,7 @@
 
 use firemesh_clock::{AgeOffset, OffsetSource, Time, TimeChange};
 use firemesh_log::Run;
-use firemesh_types::{FeedEvent, GnssEpoch, Monotonic, Slot, UnitId, UnixMs};
+use firemesh_types::{FeedEvent, GnssEpoch, Monotonic, Slot, UnitId, UnitKind, UnixMs};
 
 use super::Replica;
 use crate::Output;
@@ -22,7 +22,10 @@ impl Replica {
         outputs: &mut Vec<Output>,
     ) -> Option<TimeChange> {
         self.own_log.store_fix(read_at, epoch);
-        self.clock.observe_epoch(read_at, epoch.time_ms);
+        match epoch.fix {
+            Some(_) => self.clock.observe_epoch(read_at, epoch.time_ms),
+            None => (self.clock).observe_epoch_without_fix(read_at, epoch.time_ms),
+        }
         let change = self.update_time(now, outputs);
         if let Some(base) = self.clock.get_gnss_time_base() {
             self.own_log.observe_epoch(base, read_at, epoch);
@@ -39,7 +42,8 @@ impl Replica {
     pub fn observe_live_run(&mut self, now: Monotonic, run: &Run, outputs: &mut Vec<Output>) {
         let (unit, update) = (run.certificate.key.unit, run.head().update());
         if let Some(fix) = update.report.fix.filter(|_| update.report.has_fix) {
-            self.clock.observe_fix(now, unit, fix.time_ms);
+            let is_measured = run.certificate.kind != UnitKind::Repeater;
+            self.clock.observe_fix(now, unit, fix.time_ms, is_measured);
         }
         let lead_ms = self.clock.get_lead_ms(now, unit);
         self.picture.set_lead(unit, update.slot, lead_ms, outputs);
