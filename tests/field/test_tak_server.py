@@ -311,3 +311,17 @@ def test_zone_that_ends_between_two_connections_is_deleted(fleet, certificates):
         wait_until(lambda: not node.fetch_json("zones")["features"])
         with accept_node(listener, certificates) as stream:
             read_event_with(stream, f'uid="{uid}-delete"')
+
+
+def test_server_gets_each_event_in_its_own_record(fleet, certificates):
+    """FreeTAKServer and OpenTAKServer lose events that share a TLS record."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificates / "server.pem", certificates / "server.key", "atakatak")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(25)
+        start_node(fleet, certificates, listener.getsockname()[1])
+        with context.wrap_socket(listener.accept()[0], server_side=True) as stream:
+            stream.settimeout(25)
+            for _ in range(12):
+                record = stream.recv(65536).decode()
+                assert record.startswith("<event ") and record.count("</event>") == 1, record

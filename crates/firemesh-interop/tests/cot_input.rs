@@ -1,7 +1,9 @@
 //! Events in the layout of ATAK's `EmergencyManager` and `GeoChatService`.
 
 use firemesh_interop::cot::*;
-use firemesh_types::{Trust, UnitId, UnitKind, UnitProfile};
+use firemesh_types::{Trust, UnitId, UnitKind, UnitProfile, ZoneKind};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 const PING: &str = "<event version='2.0' uid='ping' type='t-x-c-t'></event>";
 const EMERGENCY: &str = "<?xml version='1.0' encoding='UTF-8' standalone='yes'?>\n\
@@ -48,7 +50,7 @@ fn bad_event_is_reported_once_and_costs_no_later_emergency() {
         "<a/>".repeat(MAX_EVENT_BYTES)
     );
     for (bytes, expected_error) in [
-        (long_event.as_bytes(), "exceeds 16384 bytes"),
+        (long_event.as_bytes(), "exceeds 131072 bytes"),
         (b"<event uid='a' type='b'><detail></event>", "malformed"),
         (b"<event uid='\xff' type='b'></event>", "not UTF-8"),
         (b"<event type='b'></event>", "no start tag"),
@@ -67,13 +69,17 @@ fn bad_event_is_reported_once_and_costs_no_later_emergency() {
 #[test]
 fn only_a_users_beacon_is_an_emergency() {
     let parse_type = |event_type| parse_event(&EMERGENCY.replace("b-a-o-tbl", event_type)).content;
-    for event_type in ["b-a-o-pan", "b-a-o-opn", "b-a-o-c"] {
+    for event_type in ["b-a-o-pan", "b-a-o-opn", "b-a-o-c", "b-a-o", "b-a", "b-a-g"] {
         assert!(matches!(
             parse_type(event_type),
             EventContent::Emergency { .. }
         ));
     }
-    assert_eq!(parse_type("b-a-g"), EventContent::Other);
+    // ATAK's geofence monitor raises these by itself.
+    let breach = EMERGENCY
+        .replace("b-a-o-tbl", "b-a-g")
+        .replace("-9-1-1", "");
+    assert_eq!(parse_event(&breach).content, EventContent::Unsupported);
     assert_eq!(parse_type("b-a-o-can"), EventContent::Cancellation);
     let cancelled = EMERGENCY.replace("type='911 Alert'", "cancel='true'");
     assert_eq!(parse_event(&cancelled).content, EventContent::Cancellation);
@@ -113,4 +119,86 @@ fn nodes_output_is_recognized_and_keeps_markup_as_text() {
     assert!(parse_event(&alert_text).is_node_output);
     assert!(parse_event(&style.encode_cancellation(&alert, None, [0, 1])).is_node_output);
     assert!(!parse_event(EMERGENCY).is_node_output);
+}
+
+#[test]
+fn defect_after_its_start_tag_loses_no_emergency() {
+    let padding = "<a/>".repeat(MAX_EVENT_BYTES);
+    let latin_1 = Vec::from_iter(EMERGENCY.chars().map(|character| character as u8));
+    for bytes in [
+        EMERGENCY
+            .replace("</detail>", &format!("{padding}</detail>"))
+            .into_bytes(),
+        EMERGENCY.replace("&amp;", "& <").into_bytes(),
+        EMERGENCY
+            .replace("</detail></event>", "<event ")
+            .into_bytes(),
+        latin_1,
+    ] {
+        let events = EventReader::default().read_events(&bytes);
+        assert!(
+            matches!(
+                &events[..],
+                [Ok(ClientEvent {
+                    content: EventContent::Emergency { .. },
+                    ..
+                })]
+            ),
+            "{events:?}"
+        );
+    }
+}
+
+#[test]
+fn stream_that_a_browser_can_open_is_foreign_before_any_event_ends() {
+    for (prefix, expected) in [
+        (&b"POST / HTTP/1.1\r\n\r\n"[..], true),
+        (b"GET /?", true),
+        (b"OPTIONS * HTTP/1.1\r\n", true),
+        (b"\x16\x03\x01\x02\x00", true),
+        (b"\x00\x03\x00\x40\x21\x12\xa4\x42", true),
+        (b"\x80\x46\x01\x03\x01", true),
+        (b"", false),
+        (b"\r\n", false),
+        (b"\xef\xbb\xbf", false),
+        (b"\xbf\x12", false),
+        (b"detail></event>", false),
+    ] {
+        let stream = [prefix, EMERGENCY.as_bytes()].concat();
+        for read_length in [1, 2, 5, stream.len()] {
+            let mut detector = ForeignStreamDetector::default();
+            let index = (stream.chunks(read_length)).position(|bytes| detector.is_foreign(bytes));
+            assert_eq!(index.is_some(), expected, "{prefix:?}");
+            assert!(index.unwrap_or(0) * read_length < "<event ></event>".len());
+        }
+    }
+}
+
+#[test]
+fn damaged_stream_gives_the_same_events_however_reads_divide_it() {
+    let shape = "<event uid='a' type='u-d-f' how='h-e'><detail><shape><polyline closed='1'>\
+        <vertex lat='1' lon='2'/><vertex lat='1'/></polyline></shape></detail></event>";
+    for seed in 0..3000 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut bytes = format!("{EMERGENCY}{shape}{PING}").into_bytes();
+        for _ in 0..rng.random_range(1..6) {
+            let [index, source_index] = [(); 2].map(|()| rng.random_range(0..bytes.len()));
+            match rng.random_range(0..3) {
+                0 => bytes[index] = rng.random(),
+                1 => bytes.insert(index, bytes[source_index]),
+                _ => drop(bytes.drain(index..bytes.len().min(index + 12))),
+            }
+        }
+        let read_events = |read_length: usize| {
+            let mut reader = EventReader::default();
+            let events = (bytes.chunks(read_length)).flat_map(|chunk| reader.read_events(chunk));
+            Vec::from_iter(events.map(Result::ok))
+        };
+        assert_eq!(read_events(usize::MAX), read_events(7), "seed {seed}");
+        for event in read_events(7).into_iter().flatten() {
+            if let EventContent::Drawing(drawing) = event.content {
+                let _ = ZoneKind::ALL.map(|kind| drawing.to_shape(kind));
+            }
+        }
+    }
 }

@@ -370,3 +370,128 @@ fn polygon_whose_corners_are_out_of_order_is_refused() {
     assert_eq!(parse_ring(&[[-0.2, 0.0], b, c, d, [0.0, -0.2]]), Ok(()));
     assert_eq!(parse_ring(&[d, c, b, a]), Ok(()));
 }
+
+#[test]
+fn hourglass_with_many_vertices_is_refused() {
+    let corners = [[0.0, 0.0], [4.0, 0.0], [0.0, 3.0], [4.0, 3.0], [0.0, 0.0]];
+    for step_count in [40, 1000] {
+        let ring = Vec::from_iter(corners.windows(2).flat_map(|edge| {
+            (0..step_count).map(move |step| {
+                let share = f64::from(step) / f64::from(step_count);
+                [0, 1].map(|axis| edge[0][axis] + share * (edge[1][axis] - edge[0][axis]))
+            })
+        }));
+        for kind in ["drop_zone", "safety_zone"] {
+            let feature = (json!({"kind": kind}), json!([make_ring(&ring)]));
+            let error = parse_features(&[feature], ZoneSelection::default()).unwrap_err();
+            assert!(error.contains("CrossingEdges"), "{error}");
+        }
+    }
+}
+
+const POINT: &str = "<Point><coordinates>-121.3,44.1</coordinates></Point>";
+
+#[test]
+fn shape_that_is_also_labelled_as_a_hazard_is_no_safety_zone() {
+    let kml = format!(
+        "<kml><Folder><name>Spot fires</name><Placemark><name>SZ-3 spot</name>{POINT}</Placemark></Folder></kml>"
+    );
+    let parse_kind = |kind, labels: &[String]| {
+        let selection = ZoneSelection {
+            kind,
+            labels,
+            radius_m: None,
+        };
+        ZoneFile::parse(kml.as_bytes(), selection)
+            .ok()
+            .map(|file| file.zones[0].0)
+    };
+    let [safety_zone, spot_fire] = [ZoneKind::SafetyZone, ZoneKind::SpotFire].map(Some);
+    assert_eq!(parse_kind(None, &[]), None);
+    assert_eq!(parse_kind(safety_zone, &[]), None);
+    assert_eq!(parse_kind(spot_fire, &[]), spot_fire);
+    assert_eq!(
+        parse_kind(safety_zone, &["SZ-3 spot".to_owned()]),
+        safety_zone
+    );
+    assert_eq!(recognize_zone_kind("DZ line 2"), None);
+}
+
+#[test]
+fn safety_zone_is_left_out_however_its_attributes_are_spelled() {
+    let format_row = |key: &str, value: &str| {
+        format!(
+            "<description><![CDATA[<table><tr><td>{key}</td><td>{value}</td></tr></table>]]></description>"
+        )
+    };
+    for content in [
+        format_row("Feature Status", "Proposed"),
+        format_row("FEATURE_STATUS", "Archive"),
+        format_row("Delete This", "Yes - No Longer Needed"),
+        format_row("delete_this", "true"),
+        format_row("Is Visible", "No"),
+        "<visibility>0</visibility>".to_owned(),
+    ] {
+        let kml = format!(
+            "<kml><Placemark><name>SZ 1</name><visibility>1</visibility>{POINT}</Placemark>\
+             <Placemark><name>SZ 2</name>{content}{POINT}</Placemark></kml>"
+        );
+        let file = ZoneFile::parse(kml.as_bytes(), ZoneSelection::default()).unwrap();
+        assert_eq!(file.omitted_shapes, ["\"SZ 2\""], "{content}");
+    }
+}
+
+#[test]
+fn shape_without_coordinates_is_listed_as_left_out() {
+    let kml_files = ["", "<Point/>", "<Point><coordinates/></Point>", "<Polygon/>"].map(|geometry| {
+        format!("<kml><Placemark><name>SZ 1</name>{POINT}</Placemark><Placemark><name>SZ 2</name>{geometry}</Placemark></kml>")
+    });
+    let empty_geometries = ["Point", "LineString", "Polygon", "MultiPoint"]
+        .map(|name| json!({"type": name, "coordinates": []}));
+    let geojson_files = empty_geometries.into_iter().chain([Value::Null]).map(|geometry| {
+        let features = [
+            (json!({"name": "SZ 1"}), json!({"type": "Point", "coordinates": [-121.3, 44.1]})),
+            (json!({"title": "Day 3", "class": "Folder"}), Value::Null),
+            (json!({"name": "SZ 2"}), geometry),
+        ]
+        .map(|(properties, geometry)| json!({"type": "Feature", "properties": properties, "geometry": geometry}));
+        json!({"type": "FeatureCollection", "features": features}).to_string()
+    });
+    for text in kml_files.into_iter().chain(geojson_files) {
+        let file = ZoneFile::parse(text.as_bytes(), ZoneSelection::default()).unwrap();
+        assert_eq!(file.zones.len(), 1, "{text}");
+        assert_eq!(
+            file.omitted_shapes,
+            ["\"SZ 2\", which has no coordinates"],
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn marker_with_a_shape_is_that_shape() {
+    let vertices = "<vertex lat='44.1' lon='-121.3'/><vertex lat='44.1' lon='-121.29'/><vertex lat='44.11' lon='-121.29'/>";
+    for (name, shape, expected) in [
+        (
+            "Spot fire",
+            format!("<polyline closed='true'>{vertices}</polyline>"),
+            ZoneShape::Polygon(make_vertices(3)),
+        ),
+        (
+            "Escape route",
+            format!("<polyline closed='false'>{vertices}</polyline>"),
+            ZoneShape::Line(make_vertices(3)),
+        ),
+        (
+            "Spot fire",
+            "<ellipse major='50' minor='50' angle='0'/>".to_owned(),
+            make_circle(50),
+        ),
+    ] {
+        let (_, shape) = parse_drawing(&format!(
+            "<event uid='x' type='a-u-G'><point lat='44.1' lon='-121.3'/><detail><link uid='phone' relation='p-p'/>\
+             <shape>{shape}</shape><contact callsign='{name}'/></detail></event>"
+        ));
+        assert_eq!(shape, Ok(expected));
+    }
+}

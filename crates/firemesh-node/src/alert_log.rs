@@ -8,10 +8,11 @@ use std::{iter, mem};
 
 use serde::{Deserialize, Serialize};
 
-use crate::alerts::{Alert, AlertChange, AlertEvaluator, AlertTransition};
+use crate::alerts::{Alert, AlertChange, AlertEvaluator, AlertKind, AlertTransition};
 use crate::essential_thread::spawn_essential_thread;
 use crate::storage::{Archive, LostEntries, is_message_line, visit_log_lines};
 use crate::warning::ThrottledWarning;
+use crate::zone_ledger::limit_entries;
 
 #[derive(Serialize, Deserialize)]
 struct Line {
@@ -79,33 +80,37 @@ pub fn read_alert_log(
     Ok((transitions, unreadable_count))
 }
 
-/// Returns the alerts that some boot raised and did not clear, or cleared without logging that it
-/// still ran `margin_ms` later.
-pub(crate) fn read_uncleared_alerts(
+/// Returns the last entry of up to `max_count` alerts, oldest first. Those that were cleared give
+/// way first, unless they are emergencies.
+pub(crate) fn read_latest_alerts(
     state_directory: &Path,
-    margin_ms: u64,
+    max_count: usize,
 ) -> io::Result<Vec<Alert>> {
-    let (mut lines, mut last_times_ms) = (BTreeMap::new(), BTreeMap::new());
-    visit_lines(state_directory, |line| {
-        last_times_ms.extend(line.boot_id.zip(line.transition.time_ms));
-        let alert = &line.transition.alert;
-        lines.insert((alert.kind, alert.unit_ids.clone()), line);
+    let (mut entries, mut line_number) = (BTreeMap::new(), 0_u64);
+    let get_rank = |(line_number, transition): &(u64, AlertTransition)| {
+        let is_raised = transition.change == AlertChange::Raised;
+        (
+            is_raised || transition.alert.kind == AlertKind::Emergency,
+            *line_number,
+        )
+    };
+    visit_lines(state_directory, |Line { transition, .. }| {
+        let alert = &transition.alert;
+        let addresses = Vec::from_iter(alert.adsb_aircraft.iter().map(|aircraft| aircraft.address));
+        line_number += 1;
+        entries.insert(
+            (alert.kind, alert.unit_ids.clone(), addresses),
+            (line_number, transition),
+        );
+        if entries.len() > max_count + max_count / 4 {
+            limit_entries(&mut entries, max_count, get_rank);
+        }
     })?;
-    lines.retain(
-        |_,
-         Line {
-             transition,
-             boot_id,
-             ..
-         }| {
-            let last_time_ms = boot_id.and_then(|id| last_times_ms.get(&id));
-            transition.change == AlertChange::Raised
-                || (transition.time_ms.zip(last_time_ms))
-                    .is_none_or(|(time_ms, last_ms)| time_ms.abs_diff(*last_ms) <= margin_ms)
-        },
-    );
+    limit_entries(&mut entries, max_count, get_rank);
+    let mut entries = Vec::from_iter(entries.into_values());
+    entries.sort_unstable_by_key(|entry| entry.0);
     Ok(Vec::from_iter(
-        lines.into_values().map(|line| line.transition.alert),
+        entries.into_iter().map(|entry| entry.1.alert),
     ))
 }
 
@@ -146,7 +151,7 @@ mod tests {
     use super::*;
 
     /// The alert of unit 1 ends, and one of unit 2 is raised 30 s later. Returns the ids to cancel.
-    fn list_uncleared_ids(boot_ids: [Option<u32>; 3]) -> Vec<String> {
+    fn list_cancelled_ids(boot_ids: [Option<u32>; 3], max_count: usize) -> Vec<String> {
         let changes = [
             (0, "raised", 1),
             (60_000, "cleared", 1),
@@ -171,7 +176,7 @@ mod tests {
             String::from_iter(lines),
         )
         .unwrap();
-        let alerts = read_uncleared_alerts(directory.path(), 5000).unwrap();
+        let alerts = read_latest_alerts(directory.path(), max_count).unwrap();
         Vec::from_iter(alerts.into_iter().map(|alert| alert.id))
     }
 
@@ -179,12 +184,17 @@ mod tests {
     fn cancellation_outlasts_two_quick_kills() {
         // The first boot is killed as one alert ends, and the second as it raises another.
         for boot_ids in [[1, 1, 2].map(Some), [None; 3]] {
-            assert_eq!(list_uncleared_ids(boot_ids), ["overdue-1", "overdue-2"]);
+            assert_eq!(list_cancelled_ids(boot_ids, 2), ["overdue-1", "overdue-2"]);
         }
     }
 
     #[test]
-    fn cancellation_is_not_repeated_if_its_boot_kept_running() {
-        assert_eq!(list_uncleared_ids([Some(1); 3]), ["overdue-2"]);
+    fn cancellation_is_repeated_although_its_boot_kept_running() {
+        // A client may have been away for all of that boot.
+        assert_eq!(
+            list_cancelled_ids([Some(1); 3], 2),
+            ["overdue-1", "overdue-2"]
+        );
+        assert_eq!(list_cancelled_ids([Some(1); 3], 1), ["overdue-2"]);
     }
 }

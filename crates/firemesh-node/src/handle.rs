@@ -12,6 +12,7 @@ use firemesh_types::{
 use crate::messages::MessageBoard;
 use crate::shared::NodeState;
 use crate::submission::SubmitReceipt;
+use crate::zone_ledger::ZoneLedger;
 
 /// A request to the protocol thread.
 #[derive(Debug)]
@@ -69,6 +70,7 @@ impl fmt::Debug for StoreCallback {
 pub struct NodeHandle {
     state: Arc<RwLock<NodeState>>,
     command_sink: Arc<dyn Fn(Command) + Send + Sync>,
+    pub(crate) zone_ledger: Arc<ZoneLedger>,
 }
 
 impl NodeHandle {
@@ -77,6 +79,7 @@ impl NodeHandle {
         Self {
             state: Arc::new(RwLock::new(state)),
             command_sink: Arc::new(command_sink),
+            zone_ledger: Arc::default(),
         }
     }
 

@@ -34,4 +34,5 @@ pub mod tracks;
 mod udp_socket;
 mod verifier;
 pub mod warning;
+mod zone_ledger;
 mod zones;

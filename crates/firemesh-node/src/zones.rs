@@ -1,9 +1,13 @@
 //! What the API and TAK input share when they mark a zone.
 
-use firemesh_types::{MessageBody, MessageId, MessageRefusal, UnixMs, Zone};
+use std::sync::{MutexGuard, PoisonError};
+
+use firemesh_types::{MessageBody, MessageId, MessageRefusal, ShownMessage, UnitId, UnixMs, Zone};
 
 use crate::clock::read_monotonic_clock;
 use crate::handle::NodeHandle;
+use crate::messages::MessageBoard;
+use crate::zone_ledger::ZoneLedger;
 
 /// Neither the wall clock nor a disputed time counts, because a wrong one would make other nodes drop the zone.
 pub(crate) fn read_signing_time_ms(node: &NodeHandle) -> Result<UnixMs, MessageRefusal> {
@@ -13,18 +17,60 @@ pub(crate) fn read_signing_time_ms(node: &NodeHandle) -> Result<UnixMs, MessageR
     })
 }
 
-/// Returns the unit's own zones that `is_selected`, each with whether it is in effect.
-pub(crate) fn list_own_zones(
-    node: &NodeHandle,
-    is_selected: impl Fn(&Zone) -> bool,
-) -> Vec<(MessageId, Zone, bool)> {
-    let (own_unit, board) = node.read_state(|state| (state.own_unit, state.messages.clone()));
-    let zones = (board.iter_zones())
-        .filter(|(shown, zone)| shown.message.key.unit == own_unit && is_selected(zone));
-    Vec::from_iter(zones.map(|(shown, zone)| {
-        let id = shown.message.id;
-        (id, zone.clone(), board.get_cancellation(id).is_none())
-    }))
+/// The zones in effect. While it exists, no other request signs a zone.
+pub(crate) struct ZoneView<'a> {
+    pub board: MessageBoard,
+    pub own_unit: UnitId,
+    has_command_role: bool,
+    ledger: &'a ZoneLedger,
+    _guard: MutexGuard<'a, ()>,
+}
+
+impl<'a> ZoneView<'a> {
+    /// Sign with [`NodeHandle::sign_messages`] before the view is dropped, which waits for no disk.
+    pub fn open(node: &'a NodeHandle) -> Self {
+        let ledger = &*node.zone_ledger;
+        let guard = (ledger.signing_lock.lock()).unwrap_or_else(PoisonError::into_inner);
+        let view = node.read_state(|state| Self {
+            board: state.messages.clone(),
+            own_unit: state.own_unit,
+            has_command_role: state.has_command_role(state.own_unit),
+            ledger,
+            _guard: guard,
+        });
+        // The next signature may displace a zone that was withdrawn since the ledger's last poll.
+        ledger.observe_board(&view.board, view.own_unit);
+        view
+    }
+
+    pub fn iter_zones(&self) -> impl Iterator<Item = (&ShownMessage, &Zone)> + Clone {
+        let zones = self.board.iter_zones();
+        Vec::from_iter(
+            zones.filter(|(shown, _)| self.board.get_cancellation(shown.message.id).is_none()),
+        )
+        .into_iter()
+    }
+
+    pub fn is_own(&self, shown: &ShownMessage) -> bool {
+        shown.message.key.unit == self.own_unit
+    }
+
+    pub fn may_withdraw(&self, shown: &ShownMessage) -> bool {
+        self.has_command_role || self.is_own(shown)
+    }
+
+    /// Returns whether signing `zone` would undo a withdrawal. With a `drawing_tag`, only one of
+    /// that drawing counts.
+    pub fn is_withdrawn(&self, zone: &Zone, drawing_tag: Option<u32>) -> bool {
+        self.ledger.is_withdrawn(zone, drawing_tag)
+            && !self.iter_zones().any(|(_, held)| is_same_zone(held, zone))
+    }
+}
+
+/// The tag is signed with the zone, so an edit finds the zone after a restart or a lost disk.
+pub(crate) fn compute_drawing_tag(source_name: &str) -> Option<u32> {
+    let hash = *blake3::hash(source_name.as_bytes()).as_bytes();
+    hash.first_chunk().copied().map(u32::from_le_bytes)
 }
 
 /// Ignores the expiry.

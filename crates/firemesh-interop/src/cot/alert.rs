@@ -6,11 +6,11 @@ use firemesh_types::{Fix, Trust, UnitProfile, UnixMs};
 
 use super::{CotStyle, ORIGIN_ELEMENT, UNKNOWN_M, append_point, escape_text, format_event_start};
 
-const GEOFENCE_BREACH_TYPE: &str = "b-a-g";
+pub(super) const GEOFENCE_BREACH_TYPE: &str = "b-a-g";
 const CUSTOM_ALARM_TYPE: &str = "b-a-o-c";
 const DISTRESS_TYPE: &str = "b-a-o-tbl";
 pub(super) const CANCELLATION_TYPE: &str = "b-a-o-can";
-/// The beacons that a user can switch on in ATAK, with their titles. A geofence breach is automatic.
+/// The beacons that a user can switch on in ATAK, with their titles.
 pub(super) const EMERGENCY_TYPES: [(&str, &str); 4] = [
     (DISTRESS_TYPE, "911 Alert"),
     ("b-a-o-pan", "Ring The Bell"),

@@ -2,6 +2,7 @@
 
 mod alert;
 mod chat;
+mod foreign_stream;
 mod input;
 mod perimeter;
 mod zone;
@@ -13,6 +14,7 @@ use serde::Deserialize;
 
 pub use self::alert::{AlarmType, CotAlert};
 pub use self::chat::{CHAT_ROOM, CotChat, LEGACY_CHAT_ROOM};
+pub use self::foreign_stream::ForeignStreamDetector;
 pub use self::input::{ClientEvent, EventContent, EventError, EventReader, MAX_EVENT_BYTES};
 pub use self::zone::CotDrawing;
 use crate::adsb::AdsbTrack;
@@ -146,6 +148,11 @@ pub fn encode_pong(now_ms: UnixMs) -> String {
 /// Returns the event that a server answers with a pong, and passes to no one.
 pub fn encode_ping(now_ms: UnixMs) -> String {
     encode_control_event("firemesh-ping", input::PING_TYPE, now_ms)
+}
+
+/// Of the events in one read, FreeTAKServer keeps only the last that has a declaration.
+pub fn strip_declaration(event: &str) -> &str {
+    event.strip_prefix(XML_DECLARATION).unwrap_or(event)
 }
 
 fn encode_control_event(uid: &str, event_type: &str, now_ms: UnixMs) -> String {

@@ -27,6 +27,8 @@ pub struct CotDrawing {
     pub(super) points: Vec<String>,
     /// The major and the minor radius of each ring.
     pub(super) ellipses: Vec<[Option<String>; 2]>,
+    /// The points of each `shape/polyline`, and whether it is closed.
+    pub(super) polylines: Vec<(Vec<String>, bool)>,
 }
 
 impl CotDrawing {
@@ -60,12 +62,28 @@ impl CotDrawing {
             position.reverse();
             position
         };
-        let positions = Vec::from_iter(self.points.iter().map(|text| parse_point(text)));
+        let parse_points =
+            |points: &[String]| Vec::from_iter(points.iter().map(|text| parse_point(text)));
+        let positions = parse_points(&self.points);
         let center = ZoneGeometry::Point(parse_point(self.center.as_deref().unwrap_or_default()));
         // ATAK closes a shape whose last point repeats its first.
         let is_closed = positions.len() > 2 && positions.first() == positions.last();
+        // ATAK shows a marker that has a `shape` as that shape.
+        let is_marker = !self.event_type.starts_with("u-d-") || self.event_type == "u-d-p";
         let (geometry, radius_m) = match self.event_type.as_str() {
-            CIRCLE_TYPE => {
+            _ if positions.is_empty() && !self.polylines.is_empty() => match &self.polylines[..] {
+                [(points, true)] => (ZoneGeometry::Polygon(vec![parse_points(points)]), None),
+                [(points, false)] => (ZoneGeometry::LineString(parse_points(points)), None),
+                _ => {
+                    return Err(ShapeError::Defect(
+                        "it has several outlines; send each by itself",
+                    ));
+                }
+            },
+            other
+                if other == CIRCLE_TYPE
+                    || is_marker && other != ROUTE_TYPE && !self.ellipses.is_empty() =>
+            {
                 let radii = self.ellipses.iter();
                 let radii_m = radii.map(|[major, minor]| {
                     let [major_m, minor_m] = [major, minor]
@@ -80,7 +98,7 @@ impl CotDrawing {
             RECTANGLE_TYPE => (ZoneGeometry::Polygon(vec![positions]), None),
             SHAPE_TYPE if is_closed => (ZoneGeometry::Polygon(vec![positions]), None),
             SHAPE_TYPE | ROUTE_TYPE => (ZoneGeometry::LineString(positions), None),
-            other if other.starts_with("u-d-") && other != "u-d-p" => {
+            _ if !is_marker => {
                 let defect = "expected a marker, circle, rectangle, free form or route";
                 return Err(ShapeError::Defect(defect));
             }

@@ -21,28 +21,30 @@ pub(super) const FOLDER_KEY: &str = "firemesh:folder";
 /// The key of the name of a container further out, which may describe other shapes too.
 pub(super) const CONTAINER_KEY: &str = "firemesh:container";
 
-const FIRE_NAME_KEYS: [&str; 7] = [
+const FIRE_NAME_KEYS: [&str; 5] = [
     "poly_IncidentName",
     "attr_IncidentName",
     "IncidentName",
-    "incident_name",
     "INCIDENT",
-    "FIRE_NAME",
     "FireName",
 ];
 const TITLE_KEYS: [&str; 4] = ["name", "title", "label", "callsign"];
 const IRWIN_KEYS: [&str; 3] = ["poly_IRWINID", "attr_IrwinID", "IRWINID"];
 const FIRE_NUMBER_KEYS: [&str; 2] = ["attr_UniqueFireIdentifier", "UniqueFireIdentifier"];
 /// A shapefile cuts a key to ten characters.
-const CATEGORY_KEYS: [&str; 5] = [
+const CATEGORY_KEYS: [&str; 4] = [
     "poly_FeatureCategory",
     "FeatureCategory",
-    "Feature Category",
     "FeatureCat",
     "FEATURE_CA",
 ];
-const DELETION_KEYS: [&str; 2] = ["poly_DeleteThis", "DeleteThis"];
-const STATUS_KEYS: [&str; 3] = ["poly_FeatureStatus", "FeatureStatus", "FeatureSta"];
+const DELETION_KEYS: [&str; 3] = ["poly_DeleteThis", "DeleteThis", "DELETE_THI"];
+const STATUS_KEYS: [&str; 4] = [
+    "poly_FeatureStatus",
+    "FeatureStatus",
+    "FeatureSta",
+    "FEATURE_ST",
+];
 const VISIBILITY_KEYS: [&str; 2] = ["poly_IsVisible", "IsVisible"];
 /// `poly_DateCurrent` is not listed: it is the time of the last edit, which can be months later.
 const MAPPED_TIME_KEYS: [&str; 2] = ["poly_PolygonDateTime", "PolygonDateTime"];
@@ -126,14 +128,16 @@ impl<'a> Attributes<'a> {
             is_unapproved: (self.iter_values(&STATUS_KEYS))
                 .any(|value| !value.eq_ignore_ascii_case("approved"))
                 || (self.iter_values(&VISIBILITY_KEYS))
-                    .any(|value| value.eq_ignore_ascii_case("no")),
+                    .any(|value| is_one_of(value, ["no", "n", "false", "0"])),
+            is_folder: self.find_value(&["class"]) == Some("Folder"),
             rings,
             paths,
         }
     }
 
     fn is_deleted(&self) -> bool {
-        (self.iter_values(&DELETION_KEYS)).any(|value| contains_phrase(value, &["yes"]))
+        (self.iter_values(&DELETION_KEYS))
+            .any(|value| contains_phrase(value, &["yes"]) || is_one_of(value, ["y", "true", "1"]))
     }
 
     /// The more a feature says that it is a fire, the fewer of its attributes can contradict that.
@@ -175,14 +179,23 @@ impl<'a> Attributes<'a> {
         label.map(|label| Exclusion::Label(label.to_owned()))
     }
 
-    /// Follows the order of `keys`, which match in any letter case.
+    /// Follows the order of `keys`, which match in any letter case and with any spaces or
+    /// underscores, as in the aliases of an ArcGIS table.
     fn iter_values(&self, keys: &[&str]) -> impl Iterator<Item = &str> {
         keys.iter().flat_map(|expected_key| {
             (self.0.iter())
-                .filter(move |(key, _)| key.eq_ignore_ascii_case(expected_key))
+                .filter(move |(key, _)| iter_key_letters(key).eq(iter_key_letters(expected_key)))
                 .map(|(_, value)| value.as_str())
         })
     }
+}
+
+fn iter_key_letters(key: &str) -> impl Iterator<Item = u8> {
+    (key.bytes().filter(|byte| !matches!(byte, b' ' | b'_'))).map(|byte| byte.to_ascii_lowercase())
+}
+
+fn is_one_of<const COUNT: usize>(value: &str, words: [&str; COUNT]) -> bool {
+    words.iter().any(|word| value.eq_ignore_ascii_case(word))
 }
 
 pub(super) fn truncate_value(value: &str) -> &str {

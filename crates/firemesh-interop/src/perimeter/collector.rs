@@ -50,7 +50,9 @@ impl Collector {
 
     pub fn finish_path(&mut self) -> Result<(), ImportError> {
         increment_count(&mut self.ring_count, MAX_RING_COUNT, "points and lines")?;
-        self.paths.push(std::mem::take(&mut self.vertices));
+        if !self.vertices.is_empty() {
+            self.paths.push(std::mem::take(&mut self.vertices));
+        }
         Ok(())
     }
 
@@ -58,9 +60,10 @@ impl Collector {
         increment_count(&mut self.feature_count, MAX_FEATURE_COUNT, "features")?;
         if let Some(drawings) = &mut self.drawings {
             let (rings, paths) = (self.rings.split_off(0), self.paths.split_off(0));
-            if !rings.is_empty() || !paths.is_empty() {
-                drawings.push(attributes.to_drawing(rings, paths));
-            }
+            let drawing = attributes.to_drawing(rings, paths);
+            drawings.extend(
+                Some(drawing).filter(|drawing| drawing.has_geometry() || !drawing.is_folder),
+            );
             return Ok(());
         }
         let feature = attributes.to_feature(std::mem::take(&mut self.rings));

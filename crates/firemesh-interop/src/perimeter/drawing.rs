@@ -14,10 +14,18 @@ pub struct Drawing {
     pub is_deleted: bool,
     /// Its NWCG attributes mark it as proposed, in review, archived or hidden.
     pub is_unapproved: bool,
+    /// CalTopo exports a folder as a feature without a geometry.
+    pub is_folder: bool,
     /// Closed. Shells and holes are not told apart.
     pub rings: Vec<LineString>,
     /// One with a single vertex is a point.
     pub paths: Vec<Vec<Coord>>,
+}
+
+impl Drawing {
+    pub fn has_geometry(&self) -> bool {
+        !self.rings.is_empty() || !self.paths.is_empty()
+    }
 }
 
 /// Also returns the count of geometries that it cannot read, such as KML tracks.

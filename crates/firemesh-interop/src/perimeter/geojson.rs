@@ -199,7 +199,10 @@ fn read_geometry(
 }
 
 fn read_point(point: &RawValue, collector: &mut Collector) -> Result<(), ImportError> {
-    collector.add_vertex(Position::deserialize(point)?.0)?;
+    // RFC 7946 allows empty coordinates.
+    if serde_json::from_str::<[IgnoredAny; 0]>(point.get()).is_err() {
+        collector.add_vertex(Position::deserialize(point)?.0)?;
+    }
     collector.finish_path()
 }
 

@@ -144,6 +144,10 @@ impl Parser<'_> {
             "coordinates" => Element::Coordinates,
             "Data" | "SimpleData" => Element::Data(read_data_key(start)?),
             "value" => Element::Value,
+            // Google Earth writes 0 for an item whose box is unchecked.
+            "visibility" if self.elements.last() == Some(&Element::Placemark) => {
+                Element::Data("IsVisible".to_owned())
+            }
             "LineString" | "Point" if self.collector.drawings.is_some() => Element::Path,
             "LineString" | "Point" | "Track" | "Model" if self.placemark.is_some() => {
                 self.collector.ignored_geometry_count += 1;

@@ -21,7 +21,8 @@ const FIRE_WORDS: &str =
 /// What a category of burned ground may have beside `FIRE_WORDS`.
 const FIRE_CATEGORY_WORDS: &str =
     "active area benefit daily final for prescribed resource rx use wildland";
-/// Other areas of an incident map, with the NWCG event polygon categories. They count even beside
+/// Other areas of an incident map, with the NWCG event polygon categories and the main ones in
+/// Spanish, Portuguese, French, Italian and German. They count even beside
 /// a fire word, as in "Oak Fire Evacuation Zone".
 const OTHER_AREA_PHRASES: &str = "aerial hazard,airspace,area of interest,assignment,avoidance,\
     base camp,closure,command post,contingency,deployment zone,dip site,drop point,drop zone,\
@@ -30,7 +31,10 @@ const OTHER_AREA_PHRASES: &str = "aerial hazard,airspace,area of interest,assign
     hazard area,helibase,helispot,icp,landing zone,lz,management action,no fly,planned,planning area,\
     predicted,projected,projection,proposed,red flag,refuge,repair area,retardant,safe zone,\
     safety area,safety zone,search area,spike camp,staging,structure group,structure protection,\
-    sz,tfr,trigger point,unburned,unburnt,value at risk,values at risk";
+    sz,tfr,trigger point,unburned,unburnt,value at risk,values at risk,\
+    evacuacion,evacuación,helipuerto,puesto de mando,refugio,ruta de escape,seguridad,zona segura,\
+    evacuacao,evacuação,refúgio,seguranca,segurança,évacuation,poste de commandement,repli,securite,\
+    sécurité,evacuazione,sicurezza,evakuierung,flugverbotszone,sicherheitszone,sperrgebiet";
 /// These count only without a fire word, because "Division A slopover" is burned ground.
 const AMBIGUOUS_AREA_PHRASES: &str = "aoi,buffer,county boundary,div,division,dp,hazard,lookout,\
     parcel,parking,pod,sector,shelter,structure,water source,zone";

@@ -37,6 +37,10 @@ pub enum ZoneFileError {
     Shape(String, #[source] ShapeError),
     #[error("the shape {0} is labelled as something else; name the shapes to read with --select")]
     OtherKind(String),
+    #[error(
+        "the shape {0} is also labelled as a hazard; correct its labels, or --select its title and give --kind"
+    )]
+    ConflictingLabels(String),
     #[error("no shape has the title, folder or category {0:?}")]
     UnknownLabel(String),
     #[error(
@@ -60,6 +64,13 @@ impl ZoneFile {
         }
         let mut file = Self::default();
         for drawing in &drawings {
+            if !drawing.has_geometry() {
+                (file.omitted_shapes).push(format!(
+                    "{}, which has no coordinates",
+                    describe_labels(drawing)
+                ));
+                continue;
+            }
             match select_kind(drawing, selection)? {
                 Some(kind) => file.add_drawing(drawing, kind, selection.radius_m)?,
                 None => file.omitted_shapes.push(describe_labels(drawing)),
@@ -124,15 +135,18 @@ fn select_kind(
     drawing: &Drawing,
     selection: ZoneSelection,
 ) -> Result<Option<ZoneKind>, ZoneFileError> {
+    let folder = drawing.folder.clone().filter(|folder| !is_list(folder));
+    let kinds = Vec::from_iter(
+        [&drawing.category, &drawing.title, &folder]
+            .into_iter()
+            .filter_map(|label| recognize_zone_kind(label.as_deref()?)),
+    );
     let labelled_kind = match &drawing.category {
         Some(category) => recognize_zone_kind(category),
-        None => [
-            &drawing.title,
-            &drawing.folder.clone().filter(|folder| !is_list(folder)),
-        ]
-        .into_iter()
-        .find_map(|label| recognize_zone_kind(label.as_deref()?)),
+        None => kinds.first().copied(),
     };
+    let is_conflicting = labelled_kind.is_some_and(|kind| !kind.is_hazard())
+        && kinds.iter().any(|kind| kind.is_hazard());
     let is_unlabelled = drawing.category.is_none() || !selection.labels.is_empty();
     let is_named = (selection.labels.iter()).any(|label| {
         drawing
@@ -146,6 +160,12 @@ fn select_kind(
         _ if drawing.is_deleted || labelled_kind.or(selection.kind).is_some_and(is_withheld) => {
             Ok(None)
         }
+        (Some(kind), _)
+            if is_conflicting && kinds.contains(&kind) && (is_named || kind.is_hazard()) =>
+        {
+            Ok(Some(kind))
+        }
+        _ if is_conflicting => Err(ZoneFileError::ConflictingLabels(describe_labels(drawing))),
         (None, kind) => Ok(kind),
         (Some(kind), None) if is_unlabelled => Ok(Some(kind)),
         (kind, _) if kind == labelled_kind => Ok(kind),

@@ -95,6 +95,12 @@ impl ZoneGeometry {
             Self::Polygon(rings) => {
                 let mut ring = parse_path(rings.first().map_or(&[], Vec::as_slice))?;
                 ring.close();
+                // Growing or shrinking a ring hides its crossings.
+                if ring.0.len() > MAX_ZONE_VERTEX_COUNT
+                    && outline_ring(&ring).is_some_and(|outline| has_crossing_edges(&outline))
+                {
+                    return Err(ShapeError::CrossingEdges);
+                }
                 let mut vertices = match kind.is_hazard() {
                     true => fit_path(&ring, MAX_HAZARD_TOLERANCE_M, grow_ring)?,
                     false => fit_path(&ring, MAX_TOLERANCE_M, shrink_ring)?,
@@ -141,6 +147,22 @@ fn has_crossing_edges(ring: &[PerimeterVertex]) -> bool {
         > (MAX_CROSSED_SHARE * even_odd_area).max(COORDINATE_STEPS_PER_DEGREE.powi(-2))
 }
 
+/// Returns `ring` with few enough vertices that finding its crossings is fast.
+fn outline_ring(ring: &LineString) -> Option<Vec<PerimeterVertex>> {
+    let plane = Plane::new(*ring.0.first()?);
+    let projected = plane.project_ring(ring);
+    let outline = iter_tolerances_m(MAX_HAZARD_TOLERANCE_M)
+        .find_map(|tolerance_m| coarsen_ring(&projected, tolerance_m))?;
+    Some(Vec::from_iter(
+        plane.unproject_ring(&outline).coords().map(quantize_vertex),
+    ))
+}
+
+fn iter_tolerances_m(max_tolerance_m: f64) -> impl Iterator<Item = f64> {
+    std::iter::successors(Some(1.0), |last| Some(last * TOLERANCE_FACTOR))
+        .take_while(move |tolerance_m| *tolerance_m <= max_tolerance_m)
+}
+
 fn quantize_vertex(vertex: &Coord) -> PerimeterVertex {
     let to_steps = |degrees: f64| (degrees * COORDINATE_STEPS_PER_DEGREE).round() as i32;
     PerimeterVertex {
@@ -163,8 +185,7 @@ fn fit_path(
     let simplify_to_fit = || {
         let plane = Plane::new(path[0]);
         let projected = plane.project_ring(path);
-        let tolerances_m = std::iter::successors(Some(1.0), |last| Some(last * TOLERANCE_FACTOR));
-        (tolerances_m.take_while(|tolerance_m| *tolerance_m <= max_tolerance_m))
+        iter_tolerances_m(max_tolerance_m)
             .filter_map(|tolerance_m| simplify(&projected, tolerance_m))
             .find_map(|simplified| quantize_if_fitting(&plane.unproject_ring(&simplified)))
     };

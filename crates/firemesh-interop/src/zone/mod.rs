@@ -26,6 +26,10 @@ pub fn recognize_zone_kind(label: &str) -> Option<ZoneKind> {
     let label = label.to_lowercase();
     let words = label.split(|character: char| !character.is_alphabetic());
     let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+    // "DZ" also abbreviates "dozer".
+    if words.starts_with(&["dz", "line"]) {
+        return None;
+    }
     let is_prefix = |prefix: &&str| {
         let joined = prefix.replace(' ', "");
         let plural = format!("{joined}s");
@@ -33,6 +37,21 @@ pub fn recognize_zone_kind(label: &str) -> Option<ZoneKind> {
     };
     (KIND_PREFIXES.iter())
         .find_map(|(kind, prefixes)| prefixes.iter().any(is_prefix).then_some(*kind))
+}
+
+/// Returns whether `name` is empty or says no more than a kind, so that many zones may have it.
+pub fn is_generic_name(name: &str) -> bool {
+    let letters = name
+        .to_lowercase()
+        .replace(|character: char| !character.is_alphanumeric(), "");
+    let mut prefixes = KIND_PREFIXES.iter().flat_map(|(_, prefixes)| *prefixes);
+    letters.is_empty()
+        || prefixes.any(|prefix| {
+            matches!(
+                letters.strip_prefix(&prefix.replace(' ', "")),
+                Some("" | "s" | "zone" | "zones")
+            )
+        })
 }
 
 /// Cuts a drawing's title to a zone's name, because a long title must not lose the zone.

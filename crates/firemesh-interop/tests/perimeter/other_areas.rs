@@ -65,6 +65,9 @@ fn shape_that_may_be_no_fire_is_selected_only_by_its_number() {
         [
             json!({"title": "Safety Zone 1"}),
             json!({"name": "OAK_TFR"}),
+            json!({"IncidentName": "Oak", "Label": "Zona de seguridad 1"}),
+            json!({"name": "ÁREA DE EVACUAÇÃO"}),
+            json!({"name": "Sperrgebiet Nord"}),
             json!({"name": "Oak Fire EvacuationZones"}),
             json!({"name": "Division A"}),
             json!({"name": "Unburned island"}),
@@ -100,6 +103,16 @@ fn shape_that_may_be_no_fire_is_selected_only_by_its_number() {
         assert!(PerimeterFile::parse_selection(&file, Selection::All).is_err());
         assert_eq!(count_squares(&file, &["#1"]), Ok(1.0));
     }
+}
+
+#[test]
+#[should_panic(expected = "a safety zone is burned ground")]
+fn safety_zone_with_an_unknown_label_is_no_fire() {
+    let file = encode_features(&[json!({"name": "Strefa bezpieczeństwa"})]);
+    assert!(
+        count_squares(&file, &[]).is_err(),
+        "a safety zone is burned ground"
+    );
 }
 
 #[test]

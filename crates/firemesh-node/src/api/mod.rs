@@ -29,6 +29,7 @@ mod token;
 pub mod topology;
 mod track;
 mod usng;
+mod zone_plan;
 pub mod zones;
 
 use std::net::SocketAddr;

@@ -1,6 +1,6 @@
 //! The requests under `/v1/zones`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -11,21 +11,23 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use firemesh_interop::time::try_format_time;
 use firemesh_interop::zone::ZoneGeometry;
-use firemesh_types::{Fix, MessageBody, MessageRefusal, UnitId, UnixMs, Zone, ZoneKind};
+use firemesh_types::{Fix, MessageRefusal, UnitId, UnixMs, Zone, ZoneKind};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use super::context::Context;
 use super::error::ApiError;
 use super::geojson;
-use super::message_requests::{
-    EmptyRequest, JsonBody, Reply, SharedContext, parse_id, refuse_request, send_messages,
-};
+use super::message_requests::{EmptyRequest, JsonBody, SharedContext, parse_id, refuse_request};
 use super::messages::Signature;
 use super::snapshot::Snapshot;
+pub use super::zone_plan::{SavedZones, ZoneImport};
+use super::zone_plan::{ZonePlan, plan_withdrawal, plan_zones};
 use crate::clock::read_monotonic_clock;
+use crate::handle::NodeHandle;
 use crate::position::find_unsigned_fix;
 use crate::shared::NodeState;
-use crate::zones::{is_same_zone, list_own_zones, make_withdrawal, read_signing_time_ms};
+use crate::zones::{ZoneView, read_signing_time_ms};
 
 pub const MAX_ZONE_LIFETIME_S: u32 = 14 * 24 * 3600;
 /// Holds a key's whole quota, once it is simplified.
@@ -35,6 +37,8 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 #[serde(deny_unknown_fields)]
 pub struct ZonesRequest {
     pub zones: Vec<ZoneRequest>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub import: Option<ZoneImport>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -182,50 +186,53 @@ fn find_last_fix(state: &NodeState, unit: UnitId) -> Option<Fix> {
 async fn add_zones(
     State(context): SharedContext,
     JsonBody(request): JsonBody<ZonesRequest, MAX_BODY_BYTES>,
-) -> Reply {
+) -> Result<Json<SavedZones>, ApiError> {
     if request.zones.is_empty() {
         return Err(MessageRefusal::Empty("zones").into());
     }
-    let (now_ms, board) = (
-        read_signing_time_ms(&context.node)?,
-        context.node.get_message_board(),
-    );
-    let mut replaced_ids = BTreeSet::new();
-    for id in request
-        .zones
-        .iter()
-        .filter_map(|zone| zone.replaces.as_deref())
-    {
-        let id = parse_id(id)?;
-        board
-            .get_zone(id)
-            .ok_or(MessageRefusal::UnknownMessage(id))?;
-        replaced_ids.insert(id);
-    }
-    let convert_requests = move || {
+    let convert_requests = move |node: &NodeHandle| {
+        let now_ms = read_signing_time_ms(node)?;
         let zones = (request.zones.iter().enumerate()).map(|(index, zone)| {
-            (zone.to_zone(now_ms))
-                .map_err(|error| refuse_request(format!("zones[{index}]: {error}")))
+            let replaces = zone.replaces.as_deref().map(parse_id).transpose()?;
+            let zone = (zone.to_zone(now_ms))
+                .map_err(|error| refuse_request(format!("zones[{index}]: {error}")))?;
+            Ok((zone, replaces))
         });
-        zones.collect::<Result<Vec<_>, _>>()
+        let zones = zones.collect::<Result<Vec<_>, ApiError>>()?;
+        Ok(move |view: &ZoneView| plan_zones(view, zones, request.import.as_ref()))
     };
-    // A simplification would stall every other client.
-    let zones = (tokio::task::spawn_blocking(convert_requests).await)
-        .map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))??;
-    let is_renewed = |held: &Zone| zones.iter().any(|zone| is_same_zone(zone, held));
-    replaced_ids.extend((list_own_zones(&context.node, is_renewed).iter()).map(|(id, ..)| id));
-    replaced_ids.retain(|id| board.get_cancellation(*id).is_none());
-    let bodies = (zones.into_iter().map(|zone| MessageBody::Zone(zone.into())))
-        .chain(replaced_ids.into_iter().map(make_withdrawal));
-    send_messages(&context, bodies.collect()).await
+    sign_plan(&context, convert_requests).await
 }
 
 async fn withdraw_zone(
     State(context): SharedContext,
     id: Result<Path<String>, PathRejection>,
     _: JsonBody<EmptyRequest>,
-) -> Reply {
+) -> Result<Json<SavedZones>, ApiError> {
     let id = parse_id(&id?)?;
-    (context.node.get_message_board().get_zone(id)).ok_or(MessageRefusal::UnknownMessage(id))?;
-    send_messages(&context, vec![make_withdrawal(id)]).await
+    sign_plan(&context, move |_| {
+        Ok(move |view: &ZoneView| plan_withdrawal(view, id))
+    })
+    .await
+}
+
+/// `prepare` may be slow. What it returns runs while no other request signs a zone.
+async fn sign_plan<Planner: FnOnce(&ZoneView) -> Result<ZonePlan, ApiError>>(
+    context: &Context,
+    prepare: impl FnOnce(&NodeHandle) -> Result<Planner, ApiError> + Send + 'static,
+) -> Result<Json<SavedZones>, ApiError> {
+    let (node, (sender, store_result)) = (context.node.clone(), oneshot::channel());
+    let sign = move || {
+        let make_plan = prepare(&node)?;
+        let view = ZoneView::open(&node);
+        let (bodies, mut saved) = make_plan(&view)?;
+        let ids = node.sign_messages(bodies, move |result| _ = sender.send(result))?;
+        saved.ids = Vec::from_iter(ids.iter().map(ToString::to_string));
+        Ok::<_, ApiError>(saved)
+    };
+    // A simplification would stall every other client.
+    let saved = (tokio::task::spawn_blocking(sign).await)
+        .map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))??;
+    (store_result.await).unwrap_or(Err(MessageRefusal::Unavailable))?;
+    Ok(Json(saved))
 }

@@ -17,6 +17,7 @@ use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
 use crate::handle::NodeHandle;
 use crate::position::PositionSource;
 use crate::shared::NodeState;
+use crate::zone_ledger::start_zone_ledger;
 pub use cot::{CertificateFile, CotConfig, TakServerConfig};
 pub use traffic::TrafficConfig;
 
@@ -36,6 +37,10 @@ pub fn start_outputs(
     source: PositionSource,
     radio_interface: Option<&str>,
 ) -> anyhow::Result<()> {
+    // Also without CoT, because the API's imports use it.
+    if let Some(directory) = alerts.get_log_directory() {
+        start_zone_ledger(handle, &directory)?;
+    }
     if let Some(config) = &config.cot {
         cot::start_output(config, handle, alerts, radio_interface).context("[output.cot]")?;
     }

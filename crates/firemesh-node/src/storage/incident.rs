@@ -15,6 +15,7 @@ use super::disk::{Disk, ignore_not_found, list_files};
 use super::reserve::release_reserve;
 use super::retired_units::RETIRED_UNITS_FILE_NAME;
 use crate::warning::print_warning;
+use crate::zone_ledger::ZONE_LEDGER_FILE_NAME;
 
 /// Holds the authority's public key and its hash.
 const INCIDENT_FILE_NAME: &str = "incident";
@@ -118,7 +119,12 @@ fn is_incident_file(name: &str) -> bool {
         StateFile::Picture,
     ];
     files.into_iter().any(|file| format_file_name(file) == name)
-        || [RETIRED_UNITS_FILE_NAME, ALERT_LOSSES_FILE_NAME].contains(&name)
+        || [
+            RETIRED_UNITS_FILE_NAME,
+            ALERT_LOSSES_FILE_NAME,
+            ZONE_LEDGER_FILE_NAME,
+        ]
+        .contains(&name)
         || [HISTORY_PREFIX, ARCHIVE_PREFIX]
             .iter()
             .any(|prefix| name.starts_with(prefix))

@@ -7,9 +7,9 @@ use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use firemesh_interop::perimeter::MAX_FILE_BYTES;
 use firemesh_interop::zone::{ZoneFile, ZoneGeometry, ZoneSelection, recognize_zone_kind};
-use firemesh_node::api::MessageIds;
 use firemesh_node::api::zones::{
-    MAX_ZONE_LIFETIME_S, ZoneFeature, ZoneFeatures, ZoneRequest, ZonesRequest,
+    MAX_ZONE_LIFETIME_S, SavedZones, ZoneFeature, ZoneFeatures, ZoneImport, ZoneRequest,
+    ZonesRequest,
 };
 use firemesh_types::{ZoneKind, ZoneShape};
 use jiff::{SignedDuration, Span, SpanRelativeTo};
@@ -52,6 +52,9 @@ pub enum ZoneCommand {
         /// List the zones, and sign nothing.
         #[arg(long)]
         dry_run: bool,
+        /// Also sign the zones that were withdrawn.
+        #[arg(long)]
+        restore: bool,
         #[command(flatten)]
         options: ZoneOptions,
     },
@@ -101,13 +104,14 @@ pub fn run_zone_command(command: ZoneCommand) -> anyhow::Result<ExitCode> {
             };
             let shape = (geometry.to_shape(kind, options.radius_m)).context("invalid shape")?;
             let replaces = (replaces.map(|id| find_zone(&options.client, &id))).transpose()?;
-            add_zones(vec![(kind, name, shape)], replaces, &options)
+            add_zones(vec![(kind, name, shape)], replaces, None, &options)
         }
         ZoneCommand::Import {
             file,
             kind,
             labels,
             dry_run,
+            restore,
             options,
         } => {
             let selection = ZoneSelection {
@@ -127,7 +131,14 @@ pub fn run_zone_command(command: ZoneCommand) -> anyhow::Result<ExitCode> {
                 true => {
                     print_text(&Vec::from_iter(content.zones.iter().map(describe_zone)).join("\n"))
                 }
-                false => add_zones(content.zones, None, &options),
+                false => {
+                    let path = file.canonicalize().unwrap_or(file);
+                    let import = ZoneImport {
+                        source: format!("{} {labels:?}", path.display()),
+                        restores_withdrawn: restore,
+                    };
+                    add_zones(content.zones, None, Some(import), &options)
+                }
             }
         }
         ZoneCommand::List { unit, arguments } => {
@@ -148,6 +159,7 @@ pub fn run_zone_command(command: ZoneCommand) -> anyhow::Result<ExitCode> {
 fn add_zones(
     zones: Vec<(ZoneKind, String, ZoneShape)>,
     replaces: Option<String>,
+    import: Option<ZoneImport>,
     options: &ZoneOptions,
 ) -> anyhow::Result<ExitCode> {
     let requests = zones.iter().map(|(kind, name, shape)| {
@@ -161,16 +173,37 @@ fn add_zones(
             replaces: replaces.clone(),
         }
     });
+    let held_zones = match import {
+        Some(_) => parse_response::<ZoneFeatures>(&options.client.get("/v1/zones")?)?.features,
+        None => Vec::new(),
+    };
     let request = ZonesRequest {
         zones: requests.collect(),
+        import,
     };
-    let MessageIds { ids } = parse_response(&options.client.post_json("/v1/zones", &request)?)?;
-    let lines = (ids.iter().zip(&zones))
-        .map(|(id, zone)| format!("\n  {id:.SHORT_ID_LENGTH$} {}", describe_zone(zone)));
-    print_text(&format!(
-        "Saved and handed to the mesh:{}",
-        String::from_iter(lines)
-    ))
+    let saved: SavedZones = parse_response(&options.client.post_json("/v1/zones", &request)?)?;
+    let (mut ids, mut lines) = (
+        saved.ids.iter(),
+        vec!["Saved and handed to the mesh:".to_owned()],
+    );
+    for (index, zone) in zones.iter().enumerate() {
+        let description = describe_zone(zone);
+        if saved.omitted_indexes.contains(&index) {
+            eprintln!(
+                "warning: left out {description}, which was withdrawn; --restore signs it again"
+            );
+        } else if let Some(id) = ids.next() {
+            lines.push(format!("  {id:.SHORT_ID_LENGTH$} {description}"));
+        }
+    }
+    for id in &saved.moved_ids {
+        let zone = held_zones.iter().find(|zone| zone.id == *id);
+        let label = escape_controls(zone.map_or("", |zone| &zone.properties.label));
+        lines.push(format!(
+            "  {id:.SHORT_ID_LENGTH$} {label}: WITHDRAWN, because the file has another shape for it"
+        ));
+    }
+    print_text(&lines.join("\n"))
 }
 
 fn describe_zone((kind, name, shape): &(ZoneKind, String, ZoneShape)) -> String {

@@ -14,34 +14,34 @@ use crate::clients::{CotClient, TrafficListener};
 use crate::fleet::{COT_PORT, Fleet, Node, STARTUP_TIMEOUT, check_repeatedly, wait_until};
 use crate::receiver::Receiver;
 
-const UNIT_LIST: &str =
+pub const UNIT_LIST: &str =
     "callsign,kind,role\nAlpha,drone,\nBase,crew,command\nCharlie,crew,\nHeli,aircraft,\n";
 const MARKUP: &str = "&lt;b&gt;Sam";
 
-fn format_event(uid: &str, event_type: &str, detail: &str) -> String {
+pub fn format_event(uid: &str, event_type: &str, detail: &str) -> String {
     format!(
         "<event version='2.0' uid='{uid}' type='{event_type}'><point lat='0' lon='0'/><detail>{detail}</detail></event>"
     )
 }
 
-fn format_beacon(device: &str) -> String {
+pub fn format_beacon(device: &str) -> String {
     let detail = format!(
         "<link uid='{device}' relation='p-p'/><emergency type='911 Alert'>{MARKUP}</emergency>"
     );
     format_event(&format!("{device}-9-1-1"), "b-a-o-tbl", &detail)
 }
 
-fn format_cancellation(uid: &str) -> String {
+pub fn format_cancellation(uid: &str) -> String {
     format_event(uid, "b-a-o-can", "<emergency cancel='true'>Sam</emergency>")
 }
 
-fn format_chat(room: &str, text: &str) -> String {
+pub fn format_chat(room: &str, text: &str) -> String {
     let detail =
         format!("<__chat id='{room}'/><link uid='phone' relation='p-p'/><remarks>{text}</remarks>");
     format_event("GeoChat.phone.1", "b-t-f", &detail)
 }
 
-fn start_base_and_crew(fleet: &Fleet, crew_config: &str) -> (Node, Node, Receiver) {
+pub fn start_base_and_crew(fleet: &Fleet, crew_config: &str) -> (Node, Node, Receiver) {
     let receiver = Receiver::start_stationary(4.0);
     let base = fleet.start_node("units/0001-base", &receiver);
     let config = format!("{}\n{crew_config}", receiver.format_config());
@@ -50,7 +50,7 @@ fn start_base_and_crew(fleet: &Fleet, crew_config: &str) -> (Node, Node, Receive
     (base, crew, receiver)
 }
 
-fn post_json(node: &Node, path: &str, body: &Value) {
+pub fn post_json(node: &Node, path: &str, body: &Value) {
     let request = ureq::post(node.format_url(path)).content_type("application/json");
     request.send(body.to_string()).unwrap();
 }
@@ -61,14 +61,14 @@ fn wait_for_log(node: &Node, text: &str) {
     });
 }
 
-fn list_messages(node: &Node, list: &str) -> Vec<Value> {
+pub fn list_messages(node: &Node, list: &str) -> Vec<Value> {
     node.get_json("/v1/messages")[list]
         .as_array()
         .unwrap()
         .clone()
 }
 
-fn count_open_emergencies(node: &Node) -> usize {
+pub fn count_open_emergencies(node: &Node) -> usize {
     let emergencies = list_messages(node, "emergencies");
     emergencies
         .iter()

@@ -27,6 +27,8 @@ mod restarts;
 #[path = "../../../firemesh-interop/tests/samples/mod.rs"]
 mod samples;
 mod submissions;
+mod tak_input;
+mod tak_returns;
 mod traffic;
 mod unsigned_position;
 mod upgrade;

@@ -16,14 +16,14 @@ const BASE_DIRECTORY: &str = "units/0001-base";
 const CHARLIE_DIRECTORY: &str = "units/0002-charlie";
 
 #[track_caller]
-fn run_command(fleet: &Fleet, arguments: &str, node: &Node, expected_code: i32) -> String {
+pub fn run_command(fleet: &Fleet, arguments: &str, node: &Node, expected_code: i32) -> String {
     let (code, text) = fleet.run_node_command(arguments, node);
     assert_eq!(code, expected_code, "{text}");
     text
 }
 
 /// Waits until the zones in effect have the `expected` names, nearest first, and returns them.
-fn wait_for_zones(node: &Node, expected: &[&str]) -> Vec<Value> {
+pub fn wait_for_zones(node: &Node, expected: &[&str]) -> Vec<Value> {
     let description = format!("{} has the zones {expected:?}", node.host);
     wait_until(&description, STARTUP_TIMEOUT, || {
         let zones = node.get_json("/v1/zones")["features"].as_array()?.clone();
@@ -32,7 +32,7 @@ fn wait_for_zones(node: &Node, expected: &[&str]) -> Vec<Value> {
     })
 }
 
-fn format_circle(uid: &str, name: &str, radius_m: u32) -> String {
+pub fn format_circle(uid: &str, name: &str, radius_m: u32) -> String {
     format!(
         "<event uid='{uid}' type='u-d-c-c'><point lat='44.2' lon='-121.3'/><detail><shape>\
          <ellipse major='{radius_m}' minor='{radius_m}' angle='360'/></shape><contact callsign='{name}'/></detail></event>"
@@ -192,11 +192,10 @@ fn tak_client_draws_moves_and_deletes_a_hazard_and_needs_a_setting_for_a_safety_
         "firemesh-zone-{}",
         id.as_str().unwrap()
     )));
+    // Only the disk can keep this one.
+    fleet.set_connected(&charlie, false);
     client.send_text(&format_circle("third", "DZ 2", 100));
-    // A drawing gets no confirmation, and its node lists it before it is on the disk.
-    for node in [&base, &charlie] {
-        wait_for_zones(node, &["DZ 1", "DZ 2"]);
-    }
+    client.read_event_with("Drop zone DZ 2 [until");
 
     drop(base);
     let config = format!(
@@ -204,6 +203,7 @@ fn tak_client_draws_moves_and_deletes_a_hazard_and_needs_a_setting_for_a_safety_
         receiver.format_config()
     );
     let base = fleet.start_configured_node(BASE_DIRECTORY, &config);
+    fleet.set_connected(&charlie, true);
     base.wait_until_live("Charlie");
     let mut client = CotClient::connect(&base);
     client.send_text(&(format_circle("first", "DZ 1", 50) + &format_circle("second", "SZ 1", 200)));

@@ -1,7 +1,7 @@
 //! The active alerts in their CoT form. All destinations share one copy, which one thread builds,
 //! so that a client costs a few bytes for each alert.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use firemesh_interop::cot::{AlarmType, CotAlert};
 use firemesh_types::{Fix, GnssFix, UnitId};
 
+use super::ended_alerts::{EarlierAlerts, EndedAlert};
 use crate::alerts::{Alert, AlertEvaluator, AlertKind, AlertReport, IncompleteReason};
 use crate::api::to_variant_name;
 use crate::essential_thread::spawn_essential_thread;
@@ -22,6 +23,10 @@ const MAX_LIST_AGE: Duration = Duration::from_millis(200);
 pub(super) struct AlertList {
     /// Ordered by id.
     pub alerts: Vec<Arc<SharedAlert>>,
+    /// By id.
+    pub ended_alerts: Arc<BTreeMap<String, EndedAlert>>,
+    /// The [`EndedAlert::number`] of the next to end.
+    pub next_end_number: u64,
     /// The kind and the units of each active alert that the configuration leaves out.
     pub filtered_alerts: BTreeSet<(AlertKind, Vec<UnitId>)>,
     /// Whether the node can judge.
@@ -31,6 +36,7 @@ pub(super) struct AlertList {
 pub(super) struct SharedAlert {
     /// [`CotAlert::id`].
     pub id: String,
+    pub is_emergency: bool,
     /// Replaced by each build, for as long as the alert is active.
     content: Mutex<(Location, CotAlert)>,
 }
@@ -57,6 +63,7 @@ impl SharedAlert {
     pub fn new(content: (Location, CotAlert)) -> Arc<Self> {
         Arc::new(Self {
             id: content.1.id.clone(),
+            is_emergency: content.1.alarm_type == AlarmType::Distress,
             content: Mutex::new(content),
         })
     }
@@ -86,13 +93,15 @@ impl AlertListClient {
 
 impl AlertListBuilder {
     /// The thread works only on request.
-    pub fn start(self) -> io::Result<AlertListClient> {
+    pub fn start(self, mut earlier_alerts: EarlierAlerts) -> io::Result<AlertListClient> {
         let (sender, requests) = mpsc::channel::<Sender<_>>();
         let answer_requests = move || {
             let (mut list, mut expiry) = (Arc::<AlertList>::default(), Instant::now());
             for reply in requests {
                 if Instant::now() >= expiry {
-                    list = Arc::new(self.build_list(&list));
+                    let mut next_list = self.build_list(&list);
+                    earlier_alerts.add_ended_alerts(&self.handle, &list, &mut next_list);
+                    list = Arc::new(next_list);
                     expiry = Instant::now() + MAX_LIST_AGE;
                 }
                 let _ = reply.send(Arc::clone(&list));
@@ -124,6 +133,7 @@ impl AlertListBuilder {
                 .map(|alert| (alert.kind, alert.unit_ids.clone()))
                 .collect(),
             is_complete: report.incomplete_reasons.is_empty(),
+            ..AlertList::default()
         }
     }
 
@@ -136,6 +146,9 @@ impl AlertListBuilder {
         (report.incomplete_reasons.iter())
             .filter(|&&reason| {
                 reason != IncompleteReason::CatchingUp || self.alerts.is_record_overdue()
+            })
+            .inspect(|_| {
+                _ = (self.handle.zone_ledger).update_sent_output(|sent| sent.has_gap_alert = true)
             })
             .map(|&reason| convert_gap(reason, own_unit))
             .collect()

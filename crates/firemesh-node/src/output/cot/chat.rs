@@ -1,123 +1,172 @@
 //! Which chat messages one CoT destination is due.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use firemesh_interop::cot::CotChat;
-use firemesh_types::{MessageBody, MessageId, ReceiptState, ShownMessage, Trust};
+use firemesh_types::{MessageBody, MessageId, ReceiptState, ShownMessage, Trust, UnitId};
 
 use super::source::EventSource;
 use crate::alerts::list_acknowledging_units;
+use crate::handle::NodeHandle;
+use crate::messages::MessageBoard;
 use crate::output::read_output_time_ms;
-use crate::shared::NodeState;
 
 /// A datagram can be lost. A client keeps one copy of each message.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
-/// Bounds a batch's size. The others follow at the next calls.
-const MAX_BATCH_COUNT: usize = 8;
+/// Bounds a destination's memory. The others follow at the next lookups.
+const MAX_DUE_COUNT: usize = 256;
 /// Of each own emergency.
 const MAX_ACKNOWLEDGEMENT_COUNT: usize = 3;
+/// Short enough to type with gloves.
+const REPLY_CODE_LENGTH: usize = 4;
+/// Tells apart the messages that share a code.
+const LONG_REPLY_CODE_LENGTH: usize = 8;
+const MAX_CHOICE_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct ChatStream {
-    /// By [`CotChat::id`].
-    send_times: BTreeMap<String, Instant>,
+    /// By the hash of [`CotChat::id`].
+    send_times: BTreeMap<u64, Instant>,
+    due_chats: VecDeque<CotChat>,
 }
 
 impl ChatStream {
-    /// Call it about once a second.
-    pub fn encode_due_events(&mut self, source: &EventSource) -> Vec<String> {
-        let (chats, now_ms) =
-            (source.handle).read_state(|state| (list_chats(state), read_output_time_ms(state)));
-        self.send_times
-            .retain(|_, time| time.elapsed() < REPEAT_INTERVAL);
-        let due_chats = (chats.iter()).filter(|chat| !self.send_times.contains_key(&chat.id));
-        let due_chats = Vec::from_iter(due_chats.take(MAX_BATCH_COUNT));
-        (self.send_times).extend(
+    /// Call it about once a second. Those that were never sent go first, and then the longest unsent.
+    pub fn look_up_chats(&mut self, handle: &NodeHandle) {
+        let mut send_times = BTreeMap::new();
+        let mut due_chats = Vec::from_iter(list_chats(handle).into_iter().filter_map(|chat| {
+            let sent_at = self.send_times.get(&hash_id(&chat)).copied();
+            send_times.extend(sent_at.map(|time| (hash_id(&chat), time)));
+            (sent_at.is_none_or(|time| time.elapsed() >= REPEAT_INTERVAL))
+                .then_some((sent_at, chat))
+        }));
+        due_chats.sort_by_key(|(sent_at, _)| *sent_at);
+        self.send_times = send_times;
+        self.due_chats.clear();
+        (self.due_chats).extend(
             due_chats
-                .iter()
-                .map(|chat| (chat.id.clone(), Instant::now())),
+                .into_iter()
+                .take(MAX_DUE_COUNT)
+                .map(|(_, chat)| chat),
         );
-        Vec::from_iter(
-            due_chats
-                .iter()
-                .map(|chat| source.style.encode_chat(chat, now_ms)),
-        )
+    }
+
+    pub fn encode_next_event(&mut self, source: &EventSource) -> Option<String> {
+        let chat = self.due_chats.pop_front()?;
+        self.send_times.insert(hash_id(&chat), Instant::now());
+        Some((source.style).encode_chat(&chat, source.handle.read_state(read_output_time_ms)))
     }
 }
 
-/// Short enough to type with gloves.
-pub(super) fn format_reply_code(id: MessageId) -> String {
-    id.to_string()[..4].to_owned()
+fn hash_id(chat: &CotChat) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(chat.id.as_bytes())
+}
+
+/// Returns the unanswered message whose id starts with `code`.
+pub(super) fn find_acknowledged_message(
+    handle: &NodeHandle,
+    code: &str,
+) -> Result<MessageId, String> {
+    let board = handle.get_message_board();
+    let mut messages = list_unanswered_messages(handle, &board);
+    messages.retain(|shown| {
+        code.len() >= REPLY_CODE_LENGTH && shown.message.id.to_string().starts_with(code)
+    });
+    let describe_choice = |ShownMessage { message, .. }: &ShownMessage| {
+        let text = message.body.get_text().unwrap_or_default();
+        format!(
+            "ACK {} for {text:?}",
+            &message.id.to_string()[..LONG_REPLY_CODE_LENGTH]
+        )
+    };
+    match messages[..] {
+        [] => Err("ACK needs the code of one unacknowledged message".to_owned()),
+        [shown] => Ok(shown.message.id),
+        _ => {
+            let choices = Vec::from_iter(
+                messages
+                    .into_iter()
+                    .take(MAX_CHOICE_COUNT)
+                    .map(describe_choice),
+            );
+            Err(format!(
+                "several messages have that code; reply {}",
+                choices.join(", or ")
+            ))
+        }
+    }
 }
 
 /// Returns what the own unit should acknowledge, the most urgent first: orders to it, and with the
-/// command role also the emergencies and texts of others.
-pub(super) fn list_unanswered_messages(state: &NodeState) -> Vec<MessageId> {
-    let (board, own_unit) = (&state.messages, state.own_unit);
-    let is_command = state.has_command_role(own_unit);
-    let current_orders = iter_own_orders(state).filter(|(_, successor)| successor.is_none());
+/// command role also the emergencies and texts of others, the newest text first.
+fn list_unanswered_messages<'a>(
+    handle: &NodeHandle,
+    board: &'a MessageBoard,
+) -> Vec<&'a ShownMessage> {
+    let (own_unit, is_command) =
+        handle.read_state(|state| (state.own_unit, state.has_command_role(state.own_unit)));
+    let current_orders =
+        (list_own_orders(handle, board).into_iter()).filter(|(_, successor)| successor.is_none());
     let mut orders = Vec::from_iter(current_orders.map(|(shown, _)| shown));
     orders.sort_by_key(|shown| shown.message.serial);
+    let mut texts = Vec::from_iter(board.iter_texts().filter(|_| is_command));
+    texts.sort_by_key(|shown| Reverse(shown.message.serial));
     let emergencies = board.iter_open_emergencies().filter(|_| is_command);
-    (emergencies
-        .chain(orders)
-        .chain(board.iter_texts().filter(|_| is_command)))
-    .map(|shown| &shown.message)
-    .filter(|message| {
-        message.key.unit != own_unit
-            && board.get_receipt_state(message.id, own_unit) != Some(ReceiptState::Acknowledged)
-    })
-    .map(|message| message.id)
-    .collect()
+    (emergencies.chain(orders).chain(texts))
+        .filter(|ShownMessage { message, .. }| {
+            message.key.unit != own_unit
+                && board.get_receipt_state(message.id, own_unit) != Some(ReceiptState::Acknowledged)
+        })
+        .collect()
 }
 
 /// Returns each order to the own unit, with the order that replaces it.
-fn iter_own_orders(state: &NodeState) -> impl Iterator<Item = (&ShownMessage, Option<MessageId>)> {
-    let board = &state.messages;
+fn list_own_orders<'a>(
+    handle: &NodeHandle,
+    board: &'a MessageBoard,
+) -> Vec<(&'a ShownMessage, Option<MessageId>)> {
+    let own_unit = handle.read_state(|state| state.own_unit);
+    let has_command_role = |unit| handle.read_state(|state| state.has_command_role(unit));
     (board.iter_orders())
         .filter(|shown| {
             matches!(&shown.message.body,
-                MessageBody::Order { addressees, .. } if addressees.contains(state.own_unit))
+                MessageBody::Order { addressees, .. } if addressees.contains(own_unit))
         })
-        .map(|shown| {
-            (
-                shown,
-                board.find_successor(shown, |unit| state.has_command_role(unit)),
-            )
-        })
+        .map(|shown| (shown, board.find_successor(shown, has_command_role)))
+        .collect()
 }
 
-fn list_chats(state: &NodeState) -> Vec<CotChat> {
+/// It works on a clone of the board, because the protocol thread waits for the node's lock.
+fn list_chats(handle: &NodeHandle) -> Vec<CotChat> {
+    let (own_unit, board) = handle.read_state(|state| (state.own_unit, state.messages.clone()));
+    let get_callsign =
+        |unit: UnitId| handle.read_state(|state| state.get_callsign(unit).to_owned());
     let make_chat = |id, sender, text| CotChat {
         id,
         sender,
-        sender_callsign: state.get_callsign(sender).to_owned(),
+        sender_callsign: get_callsign(sender),
         text,
     };
     let mut chats = Vec::new();
-    let emergencies = state
-        .messages
-        .iter_open_emergencies()
-        .map(|shown| &shown.message);
-    for message in emergencies.filter(|message| message.key.unit == state.own_unit) {
-        for unit in list_acknowledging_units(state, message.id)
+    let emergencies = board.iter_open_emergencies().map(|shown| &shown.message);
+    for message in emergencies.filter(|message| message.key.unit == own_unit) {
+        for unit in handle
+            .read_state(|state| list_acknowledging_units(state, message.id))
             .into_iter()
             .take(MAX_ACKNOWLEDGEMENT_COUNT)
         {
-            let text = format!(
-                "{} has acknowledged your emergency.",
-                state.get_callsign(unit)
-            );
+            let text = format!("{} has acknowledged your emergency.", get_callsign(unit));
             chats.push(make_chat(format!("{}-{unit}", message.id), unit, text));
         }
     }
-    for (ShownMessage { message, .. }, successor) in iter_own_orders(state) {
+    for (ShownMessage { message, .. }, successor) in list_own_orders(handle, &board) {
         let (suffix, title) = match successor {
-            Some(id) if state.messages.get_message(id).is_none() => {
+            Some(id) if board.get_message(id).is_none() => {
                 ("superseded", "ORDER NO LONGER APPLIES")
             }
-            None if state.messages.iter_witnesses(message.id).next().is_some() => {
+            None if board.iter_witnesses(message.id).next().is_some() => {
                 ("disputed", "ORDER MAY NO LONGER APPLY")
             }
             _ => continue,
@@ -132,8 +181,7 @@ fn list_chats(state: &NodeState) -> Vec<CotChat> {
             text,
         ));
     }
-    let ids = list_unanswered_messages(state).into_iter();
-    for shown in ids.filter_map(|id| state.messages.get_message(id)) {
+    for shown in list_unanswered_messages(handle, &board) {
         let message = &shown.message;
         let title = match message.body {
             MessageBody::Emergency { .. } => "EMERGENCY",
@@ -151,7 +199,7 @@ fn list_chats(state: &NodeState) -> Vec<CotChat> {
         let text = format!(
             "{title}{warning}: {} [reply ACK {}]",
             message.body.get_text().unwrap_or_default(),
-            format_reply_code(message.id)
+            &message.id.to_string()[..REPLY_CODE_LENGTH]
         );
         chats.push(make_chat(message.id.to_string(), message.key.unit, text));
     }

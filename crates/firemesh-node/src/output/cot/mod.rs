@@ -2,11 +2,17 @@
 
 mod alert_list;
 mod alerts;
+mod beacons;
 mod chat;
+mod drawings;
+mod ended_alerts;
 mod input;
 mod perimeter;
+mod replies;
 mod source;
 mod tak_server;
+#[cfg(test)]
+mod tests;
 mod zones;
 
 use std::collections::VecDeque;
@@ -15,13 +21,12 @@ use std::net::{
     IpAddr, Ipv4Addr, Shutdown, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket,
 };
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use firemesh_interop::adsb::AdsbTrack;
-use firemesh_interop::cot::{CotStyle, encode_pong};
+use firemesh_interop::cot::CotStyle;
 use firemesh_types::UnitProfile;
 use rustix::io::Errno;
 use serde::Deserialize;
@@ -29,9 +34,12 @@ use socket2::{SockRef, TcpKeepalive};
 
 use self::alert_list::AlertListBuilder;
 use self::alerts::AlertStream;
+use self::beacons::Beacons;
 use self::chat::ChatStream;
+use self::ended_alerts::EarlierAlerts;
 use self::input::{ClientInput, Peer};
 use self::perimeter::PerimeterStream;
+use self::replies::ReplyQueue;
 use self::source::EventSource;
 pub use self::tak_server::{CertificateFile, TakServerConfig};
 use self::zones::ZoneStream;
@@ -39,7 +47,7 @@ use super::{copy_tracks, read_output_time_ms};
 use crate::adsb::list_shown_tracks;
 use crate::alerts::{AlertEvaluator, AlertKind, find_stand_down};
 use crate::api::to_variant_name;
-use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
+use crate::clock::read_monotonic_clock;
 use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
 use crate::link::{LinkHealth, check_route_avoids_radio};
@@ -47,11 +55,11 @@ use crate::messages::MessageBoard;
 use crate::setting::{SettingError, ensure_setting};
 use crate::tcp_listener::bind_tcp_listener;
 use crate::udp_socket::{create_udp_socket, is_interface_missing};
-use crate::warning::ThrottledWarning;
+use crate::warning::{ThrottledWarning, print_warning};
 
 const MAX_CLIENT_COUNT: usize = 16;
 /// An interval's events go out in at least this many batches, so that they do not arrive as one
-/// burst. Alerts and the perimeter are looked up once in this many batches.
+/// burst. Alerts and the perimeter are looked up once in the time of this many.
 const MIN_BATCH_COUNT: u32 = 20;
 /// Keeps a long `interval_ms` from delaying alerts by more than a second.
 const MAX_BATCH_INTERVAL_MS: u32 = 50;
@@ -62,9 +70,6 @@ const SEND_BUFFER_BYTES: usize = 32 * 1024;
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Only a write shows that a client has gone, so an idle connection is probed this often.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Input waits while this many answers do.
-const MAX_REPLY_COUNT: usize = 16;
 
 /// The `[output.cot]` table.
 #[derive(Debug, Deserialize)]
@@ -79,7 +84,8 @@ pub struct CotConfig {
     pub interval_ms: u32,
     pub alert_kinds: Vec<AlertKind>,
     pub send_perimeter: bool,
-    /// The TCP clients whose emergencies, chat and hazards the node signs. `None` stands for all.
+    /// The TCP clients whose emergencies, chat and hazards the node signs. `None` stands for this
+    /// host and `safety_zones_from`, and lets any other raise an emergency.
     pub input_from: Option<Vec<IpAddr>>,
     /// The TCP clients that may also draw safety zones and escape routes, which crews rely on.
     pub safety_zones_from: Vec<IpAddr>,
@@ -138,27 +144,7 @@ pub(super) fn start_output(
     radio_interface: Option<&str>,
 ) -> anyhow::Result<()> {
     config.validate()?;
-    let batch_count = MIN_BATCH_COUNT.max(config.interval_ms.div_ceil(MAX_BATCH_INTERVAL_MS));
-    // No selection of alerts leaves out a call for help.
-    let emergency = (!config.alert_kinds.is_empty()).then_some(AlertKind::Emergency);
-    let alert_kinds = Vec::from_iter(config.alert_kinds.iter().copied().chain(emergency));
-    let builder = AlertListBuilder {
-        handle: handle.clone(),
-        alerts: alerts.clone(),
-        alert_kinds: alert_kinds.clone(),
-    };
-    let events = EventSource {
-        alert_list: builder.start()?,
-        handle: handle.clone(),
-        alerts: alerts.clone(),
-        alert_kinds,
-        input_from: config.input_from.clone(),
-        safety_zones_from: config.safety_zones_from.clone(),
-        send_perimeter: config.send_perimeter,
-        style: config.style.clone(),
-        batch_interval: Duration::from_millis(config.interval_ms.into()) / batch_count,
-        batch_count: batch_count as usize,
-    };
+    let events = start_event_source(config, handle, alerts)?;
     if let Some(destination) = config.udp_destination {
         let interface = config.udp_interface.clone();
         let avoided_interface = radio_interface
@@ -169,7 +155,7 @@ pub(super) fn start_output(
             Err(error) if is_interface_missing(&error) => None,
             result => Some(result?.into()),
         };
-        let (events, alerts) = (events.clone(), AlertStream::resume_from_log(&events)?);
+        let events = events.clone();
         let shapes = PerimeterStream::resume_from_file(&events);
         spawn_essential_thread("cot-udp", move || {
             send_datagrams(
@@ -178,7 +164,6 @@ pub(super) fn start_output(
                 avoided_interface.as_deref(),
                 destination,
                 &events,
-                alerts,
                 shapes,
             )
             .expect("only the thread of the alert list can fail, which ends the process")
@@ -190,11 +175,54 @@ pub(super) fn start_output(
     if let Some(address) = config.tcp_listen {
         let listener =
             bind_tcp_listener(address).with_context(|| format!("cannot listen on {address}"))?;
+        if config.input_from.is_none() && !address.ip().to_canonical().is_loopback() {
+            let name = format!("cot tcp:{address}");
+            let problem = "output.cot.input_from is not set, so any host can raise this unit's \
+                emergency, and other hosts cannot acknowledge, chat or draw; list the tablets' addresses";
+            print_warning(format_args!("{name}: {problem}"));
+            let output = (name, LinkHealth::from_lasting_problem(problem.to_owned()));
+            handle.update_state(|state| state.outputs.push(output));
+        }
         spawn_essential_thread("cot-accept", move || {
             accept_clients(&listener, &Arc::new(events))
         })?;
     }
     Ok(())
+}
+
+fn start_event_source(
+    config: &CotConfig,
+    handle: &NodeHandle,
+    alerts: &AlertEvaluator,
+) -> io::Result<EventSource> {
+    let batch_count = MIN_BATCH_COUNT.max(config.interval_ms.div_ceil(MAX_BATCH_INTERVAL_MS));
+    // No selection of alerts leaves out a call for help.
+    let emergency = (!config.alert_kinds.is_empty()).then_some(AlertKind::Emergency);
+    let alert_kinds = Vec::from_iter(config.alert_kinds.iter().copied().chain(emergency));
+    // Earlier releases have not recorded whether they sent a gap.
+    let has_gaps = !alert_kinds.is_empty()
+        && (config.udp_destination.is_some()
+            || config.tak_server.is_some()
+            || handle.zone_ledger.update_sent_output(|_| {}).has_gap_alert);
+    let builder = AlertListBuilder {
+        handle: handle.clone(),
+        alerts: alerts.clone(),
+        alert_kinds,
+    };
+    Ok(EventSource {
+        alert_list: builder.start(EarlierAlerts::read_log(alerts, has_gaps)?)?,
+        handle: handle.clone(),
+        alerts: alerts.clone(),
+        beacons: Beacons::start(handle.clone())?,
+        signed_chats: Default::default(),
+        unsaved_drawings: Default::default(),
+        input_from: config.input_from.clone(),
+        safety_zones_from: config.safety_zones_from.clone(),
+        send_perimeter: config.send_perimeter,
+        style: config.style.clone(),
+        batch_interval: Duration::from_millis(config.interval_ms.into()) / batch_count,
+        batch_count: batch_count as usize,
+    })
 }
 
 /// Adds the unit's assigned name and its duty state to the callsign.
@@ -239,23 +267,35 @@ impl EventSource {
     /// Calls `send_batch` until it fails. A slow call delays the next batch, and no position queues.
     fn send_batches(
         &self,
-        alert_stream: &mut AlertStream,
-        zone_stream: &mut ZoneStream,
+        mut alert_stream: AlertStream,
         mut perimeter_stream: PerimeterStream,
         mut send_batch: impl FnMut(Vec<String>) -> io::Result<()>,
     ) -> io::Result<()> {
+        // Zones that are not loaded yet would be deleted.
+        self.handle.wait_for_protocol();
         let mut deadline = Instant::now();
-        let (mut shape_events, mut chat_stream) = (VecDeque::new(), ChatStream::default());
-        for batch_index in (0..self.batch_count).cycle() {
-            let is_lookup_due = batch_index.is_multiple_of(MIN_BATCH_COUNT as usize);
-            let mut chat_events = Vec::new();
-            if is_lookup_due {
-                alert_stream.look_up_alerts(self)?;
-                chat_events = chat_stream.encode_due_events(self);
-                zone_stream.look_up_zones(self);
+        // By the clock, because a batch can take seconds on a slow link.
+        let lookup_interval = self.batch_interval * MIN_BATCH_COUNT - self.batch_interval / 2;
+        let [mut next_alert_lookup, mut next_lookup] = [deadline; 2];
+        let restart_if_due = |time: &mut Instant| {
+            let is_due = Instant::now() >= *time;
+            if is_due {
+                *time = Instant::now() + lookup_interval;
             }
-            if is_lookup_due && shape_events.is_empty() && self.send_perimeter {
-                shape_events = perimeter_stream.encode_due_events(self).into();
+            is_due
+        };
+        let (mut chat_stream, mut zone_stream) = (ChatStream::default(), ZoneStream::default());
+        let mut shape_events = VecDeque::new();
+        for batch_index in (0..self.batch_count).cycle() {
+            if restart_if_due(&mut next_alert_lookup) {
+                alert_stream.look_up_alerts(self)?;
+            }
+            if restart_if_due(&mut next_lookup) {
+                chat_stream.look_up_chats(&self.handle);
+                zone_stream.look_up_zones(self);
+                if shape_events.is_empty() && self.send_perimeter {
+                    shape_events = perimeter_stream.encode_due_events(self).into();
+                }
             }
             let tracks = self.handle.read_state(|state| {
                 copy_tracks(
@@ -269,17 +309,26 @@ impl EventSource {
                 (self.style).encode_event(&profile, &track.entry, track.age_ms, track.now_ms)
             });
             let events = events.chain(self.encode_adsb_tracks(batch_index));
+            let alert_events = take_batch_share(|| alert_stream.encode_next_event(self));
             let extra_events = [
-                take_batch_share(|| alert_stream.encode_next_event(self)),
-                chat_events,
+                take_batch_share(|| chat_stream.encode_next_event(self)),
                 take_batch_share(|| zone_stream.encode_next_event(self)),
                 take_batch_share(|| shape_events.pop_front()),
             ];
-            let mut events = events.chain(extra_events.into_iter().flatten()).peekable();
+            let mut events = (alert_events.into_iter().chain(events))
+                .chain(extra_events.into_iter().flatten())
+                .peekable();
             // In parts, so that a slow client does not hold a large fleet's batch in memory.
             send_batch(take_batch_share(|| events.next()))?;
             while events.peek().is_some() {
-                send_batch(take_batch_share(|| events.next()))?;
+                if restart_if_due(&mut next_alert_lookup) {
+                    alert_stream.look_up_alerts(self)?;
+                }
+                send_batch(take_batch_share(|| {
+                    alert_stream
+                        .encode_next_emergency(self)
+                        .or_else(|| events.next())
+                }))?;
             }
             deadline = (deadline + self.batch_interval).max(Instant::now());
             thread::sleep(deadline - Instant::now());
@@ -304,7 +353,6 @@ fn send_datagrams(
     avoided_interface: Option<&str>,
     destination: SocketAddrV4,
     events: &EventSource,
-    mut alert_stream: AlertStream,
     perimeter_stream: PerimeterStream,
 ) -> io::Result<()> {
     let health = LinkHealth::default();
@@ -312,8 +360,7 @@ fn send_datagrams(
     events
         .handle
         .update_state(|state| state.outputs.push(output));
-    let zone_stream = &mut ZoneStream::default();
-    events.send_batches(&mut alert_stream, zone_stream, perimeter_stream, |batch| {
+    events.send_batches(AlertStream::for_datagrams(), perimeter_stream, |batch| {
         if batch.is_empty() {
             return Ok(());
         }
@@ -371,18 +418,20 @@ fn serve_client(stream: TcpStream, events: &EventSource) -> io::Result<()> {
     let address = stream
         .peer_addr()
         .map_or(Ipv4Addr::UNSPECIFIED.into(), |peer| peer.ip());
-    let (sender, replies) = mpsc::sync_channel(MAX_REPLY_COUNT);
-    let stream = &stream;
+    let (stream, replies) = (&stream, ReplyQueue::default());
+    let mut input = ClientInput::new(
+        events,
+        Peer::Client(address.to_canonical()),
+        replies.clone(),
+    );
     thread::scope(|scope| {
         // Input has its own thread, so that an emergency waits for no write and outlasts a failed one.
-        let read_input = move || {
-            let peer = Peer::Client(address.to_canonical());
-            let result = ClientInput::new(events, peer, sender).read_events(stream);
-            // The failed read has taken the socket's error, so the writer needs another.
-            result.or_else(|_| stream.shutdown(Shutdown::Both))
-        };
-        (thread::Builder::new().name("cot-input".into())).spawn_scoped(scope, read_input)?;
-        let result = write_events(stream, events, replies);
+        // The failed read has taken the socket's error, so the writer needs another.
+        let read_input =
+            move || (input.read_events(stream)).or_else(|_| stream.shutdown(Shutdown::Both));
+        let reader =
+            (thread::Builder::new().name("cot-input".into())).spawn_scoped(scope, read_input)?;
+        let result = write_events(stream, events, &replies, || reader.is_finished());
         let _ = stream.shutdown(Shutdown::Read);
         result
     })
@@ -391,26 +440,20 @@ fn serve_client(stream: TcpStream, events: &EventSource) -> io::Result<()> {
 fn write_events(
     mut stream: &TcpStream,
     events: &EventSource,
-    replies: Receiver<String>,
+    replies: &ReplyQueue,
+    has_input_ended: impl Fn() -> bool,
 ) -> io::Result<()> {
     let mut written_at = Instant::now();
     events.send_batches(
-        &mut AlertStream::default(),
-        &mut ZoneStream::default(),
-        PerimeterStream::for_stream(),
+        AlertStream::default(),
+        PerimeterStream::for_stream(events),
         |mut batch| {
-            batch.extend(replies.try_iter().take(MAX_REPLY_COUNT));
-            if batch.is_empty() && written_at.elapsed() >= PROBE_INTERVAL {
-                match replies.try_recv() {
-                    Ok(reply) => batch.push(reply),
-                    // A client may close its sending side and keep reading. One that has closed both
-                    // acknowledges keepalives for a minute, but answers data with a reset.
-                    Err(TryRecvError::Disconnected) => {
-                        batch.push(encode_pong(read_wall_clock_ms()))
-                    }
-                    Err(TryRecvError::Empty) => {}
-                }
+            // A client may close its sending side and keep reading. One that has closed both
+            // acknowledges keepalives for a minute, but answers data with a reset.
+            if batch.is_empty() && written_at.elapsed() >= PROBE_INTERVAL && has_input_ended() {
+                replies.add_pong();
             }
+            batch.extend(replies.take_events(events));
             if !batch.is_empty() {
                 written_at = Instant::now();
             }

@@ -31,17 +31,22 @@ pub(super) struct PerimeterStream {
     /// The version, when it was sent, and the interval until its repetition.
     last_send: Option<(u32, Instant, Duration)>,
     max_shape_count: usize,
-    /// Where `max_shape_count` is kept for the next boot.
+    /// Where `max_shape_count` is kept for the next boot. A stream keeps it in the zone ledger.
     count_path: Option<PathBuf>,
 }
 
 impl PerimeterStream {
-    pub fn for_stream() -> Self {
+    /// Also deletes the shapes of a perimeter that an earlier connection may have had.
+    pub fn for_stream(source: &EventSource) -> Self {
         Self {
             max_event_bytes: MAX_STREAM_EVENT_BYTES,
             repeat_intervals: [STREAM_REPEAT_INTERVAL; 2],
             last_send: None,
-            max_shape_count: 0,
+            max_shape_count: source
+                .handle
+                .zone_ledger
+                .update_sent_output(|_| {})
+                .stream_shape_count,
             count_path: None,
         }
     }
@@ -60,9 +65,12 @@ impl PerimeterStream {
     }
 
     /// Writes on a thread of its own, because a hung disk must not delay the positions.
-    fn raise_shape_count(&mut self, shape_count: usize) {
+    fn raise_shape_count(&mut self, source: &EventSource, shape_count: usize) {
         self.max_shape_count = shape_count;
         let Some(path) = self.count_path.clone() else {
+            (source.handle.zone_ledger).update_sent_output(|sent| {
+                sent.stream_shape_count = shape_count.max(sent.stream_shape_count)
+            });
             return;
         };
         let warn = |error: io::Error| {
@@ -95,7 +103,7 @@ impl PerimeterStream {
             now_ms,
         );
         if events.len() > self.max_shape_count {
-            self.raise_shape_count(events.len());
+            self.raise_shape_count(source, events.len());
         }
         let unused_indexes = events.len()..self.max_shape_count;
         events

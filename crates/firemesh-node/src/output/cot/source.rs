@@ -6,7 +6,10 @@ use std::time::Duration;
 use firemesh_interop::cot::CotStyle;
 
 use super::alert_list::AlertListClient;
-use crate::alerts::{AlertEvaluator, AlertKind};
+use super::beacons::Beacons;
+use super::drawings::UnsavedDrawings;
+use super::input::SignedChats;
+use crate::alerts::AlertEvaluator;
 use crate::handle::NodeHandle;
 
 #[derive(Clone)]
@@ -14,7 +17,9 @@ pub(super) struct EventSource {
     pub handle: NodeHandle,
     pub alerts: AlertEvaluator,
     pub alert_list: AlertListClient,
-    pub alert_kinds: Vec<AlertKind>,
+    pub beacons: Beacons,
+    pub signed_chats: SignedChats,
+    pub unsaved_drawings: UnsavedDrawings,
     pub send_perimeter: bool,
     pub input_from: Option<Vec<IpAddr>>,
     pub safety_zones_from: Vec<IpAddr>,

@@ -10,24 +10,24 @@ use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use firemesh_interop::cot::encode_ping;
+use firemesh_interop::cot::{encode_ping, strip_declaration};
 use rustls::ClientConnection;
 use rustls::pki_types::ServerName;
 use serde::Deserialize;
 use socket2::SockRef;
 
 pub use self::certificates::CertificateFile;
+use super::SEND_BUFFER_BYTES;
 use super::alerts::AlertStream;
 use super::input::{ClientInput, Peer};
 use super::perimeter::PerimeterStream;
+use super::replies::ReplyQueue;
 use super::source::EventSource;
-use super::zones::ZoneStream;
-use super::{MAX_REPLY_COUNT, SEND_BUFFER_BYTES};
 use crate::essential_thread::spawn_essential_thread;
 use crate::link::{LinkHealth, connect_tcp};
 use crate::output::read_output_time_ms;
@@ -113,8 +113,6 @@ pub(super) fn start_client(
     events: EventSource,
     radio_interface: Option<&str>,
 ) -> io::Result<()> {
-    let mut alert_stream = AlertStream::resume_from_log(&events)?;
-    let mut zone_stream = ZoneStream::default();
     let client = Client {
         name: format!("TAK Server {}", config.address),
         config: config.clone(),
@@ -129,7 +127,7 @@ pub(super) fn start_client(
     let reconnect_forever = move || {
         let (mut delay, mut logged_problem) = (RECONNECT_DELAYS[0], String::new());
         loop {
-            let Err(error) = client.run_connection(&mut alert_stream, &mut zone_stream);
+            let Err(error) = client.run_connection();
             let has_answer = client.has_answer.swap(false, Ordering::Relaxed);
             let problem = describe_error(&error, has_answer);
             (client.health).set_connection_problem(Some(problem.clone()));
@@ -186,22 +184,17 @@ impl Client {
         })
     }
 
-    fn run_connection(
-        &self,
-        alert_stream: &mut AlertStream,
-        zone_stream: &mut ZoneStream,
-    ) -> anyhow::Result<Infallible> {
+    fn run_connection(&self) -> anyhow::Result<Infallible> {
         let stream = &self.open_stream()?;
-        alert_stream.repeat_alerts();
-        zone_stream.repeat_zones();
-        let (sender, replies) = mpsc::sync_channel(MAX_REPLY_COUNT);
+        let replies = ReplyQueue::default();
         let peer = Peer::Server {
             name: &self.name,
             device_uids: &self.config.device_uids,
         };
         thread::scope(|scope| {
+            let mut input = ClientInput::new(&self.events, peer, replies.clone());
             let read_input = move || {
-                let result = ClientInput::new(&self.events, peer, sender).read_events(stream);
+                let result = input.read_events(stream);
                 let _ = stream.socket.shutdown(Shutdown::Both);
                 result
             };
@@ -209,7 +202,7 @@ impl Client {
             let reader = builder.spawn_scoped(scope, read_input)?;
             let mut pinged_at: Option<Instant> = None;
             let send_batch = |mut batch: Vec<String>| {
-                batch.extend(replies.try_iter().take(MAX_REPLY_COUNT));
+                batch.extend(replies.take_events(&self.events));
                 if pinged_at.is_none_or(|time| time.elapsed() >= PING_INTERVAL) {
                     pinged_at = Some(Instant::now());
                     batch.insert(0, encode_ping(self.read_time_ms()));
@@ -217,12 +210,11 @@ impl Client {
                 if reader.is_finished() {
                     return Err(io::ErrorKind::UnexpectedEof.into());
                 }
-                stream.write_text(&batch.concat())
+                stream.write_events(&batch)
             };
             let write_result = (self.events).send_batches(
-                alert_stream,
-                zone_stream,
-                PerimeterStream::for_stream(),
+                AlertStream::default(),
+                PerimeterStream::for_stream(&self.events),
                 send_batch,
             );
             let _ = stream.socket.shutdown(Shutdown::Read);
@@ -248,11 +240,17 @@ impl TlsStream<'_> {
         (self.connection.lock()).unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn write_text(&self, text: &str) -> io::Result<()> {
+    /// Each event starts a TLS record, because OpenTAKServer discards an incomplete event that
+    /// follows a complete one in a read.
+    fn write_events(&self, events: &[String]) -> io::Result<()> {
         let (mut records, mut connection) = (Vec::new(), self.lock_connection());
-        connection.writer().write_all(text.as_bytes())?;
-        while connection.wants_write() {
-            connection.write_tls(&mut records)?;
+        for event in events {
+            connection
+                .writer()
+                .write_all(strip_declaration(event).as_bytes())?;
+            while connection.wants_write() {
+                connection.write_tls(&mut records)?;
+            }
         }
         drop(connection);
         (&self.socket).write_all(&records)

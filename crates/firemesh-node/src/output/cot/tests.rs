@@ -1,0 +1,151 @@
+//! The CoT port beside a protocol that signs everything at once.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use firemesh_types::{
+    FeedEvent, KeyId, Message, MessageBody, MessageId, ShownMessage, TimeBase, Trust, UnitId,
+    UnitKind,
+};
+
+use super::*;
+use crate::handle::Command;
+use crate::shared::NodeState;
+
+const BEACON: &str = "<event uid='a-9-1-1' type='b-a-o-tbl'></event>";
+const CANCELLATION: &str = "<event uid='a-9-1-1' type='b-a-o-can'></event>";
+const CHAT: &str = "<event uid='c' type='b-t-f'><detail><__chat id='All Chat Rooms'/>\
+    <remarks>Water</remarks></detail></event>";
+const MARKER: &str = "<event uid='m' type='b-m-p-s-m'><point lat='1' lon='2'/>\
+    <detail><contact callsign='Spot fire'/></detail></event>";
+
+fn add_message(handle: &NodeHandle, unit: UnitId, body: MessageBody) -> MessageId {
+    static NEXT_SERIAL: AtomicU64 = AtomicU64::new(0);
+    let (serial, mut id) = (NEXT_SERIAL.fetch_add(1, Ordering::Relaxed), MessageId::MIN);
+    id.0[12..].copy_from_slice(&serial.to_be_bytes());
+    let message = Message {
+        id,
+        key: KeyId { unit, epoch: 0 },
+        time_ms: None,
+        serial,
+        body,
+    };
+    let trust = Trust::Trusted;
+    handle.update_state(|state| {
+        state
+            .messages
+            .insert_message(&ShownMessage { message, trust })
+    });
+    id
+}
+
+fn create_source(config: &CotConfig) -> EventSource {
+    let mut state = NodeState::new(UnitId(0), 500);
+    state.apply_event(&FeedEvent::TimeSet(TimeBase {
+        offset_micros: 1_800_000_000_000_000,
+    }));
+    for unit in (0..500).map(UnitId) {
+        let (callsign, kind) = (format!("Unit {unit}"), UnitKind::Crew);
+        state.apply_event(&FeedEvent::Enrolled(UnitProfile {
+            unit,
+            callsign,
+            kind,
+        }));
+    }
+    let shared_handle = Arc::new(OnceLock::new());
+    let signer = Arc::clone(&shared_handle);
+    let handle = NodeHandle::new(state, move |command| {
+        if let (Command::SignMessages { bodies, reply, .. }, Some(handle)) = (command, signer.get())
+        {
+            let ids = (bodies.into_iter()).map(|body| add_message(handle, UnitId(0), body));
+            reply.send(Ok(ids.collect())).unwrap();
+        }
+    });
+    let _ = shared_handle.set(handle.clone());
+    let alerts = AlertEvaluator::new(Default::default(), handle.clone()).unwrap();
+    start_event_source(config, &handle, &alerts).unwrap()
+}
+
+/// Returns the answers.
+fn send_events(source: &EventSource, address: [u8; 4], text: &str) -> String {
+    let replies = ReplyQueue::default();
+    let mut input = ClientInput::new(source, Peer::Client(address.into()), replies.clone());
+    input.read_events(text.as_bytes()).unwrap();
+    replies.take_events(source).concat()
+}
+
+#[test]
+fn other_host_can_by_default_only_raise_and_cancel_its_own_emergency() {
+    let source = create_source(&CotConfig::default());
+    let ([tablet, stranger], get_board) = ([[192, 0, 2, 1], [192, 0, 2, 2]], || {
+        source.handle.get_message_board()
+    });
+    for event in [CHAT, MARKER] {
+        assert!(send_events(&source, tablet, event).contains("not in output.cot.input_from"));
+    }
+    assert_eq!(get_board().get_revision(), 0);
+    assert_eq!(send_events(&source, tablet, BEACON), "");
+    let answers = send_events(&source, stranger, &format!("{BEACON}{CANCELLATION}"));
+    assert!(answers.contains("Your cancellation is NOT confirmed"));
+    assert!(get_board().has_emergency(UnitId(0)));
+    assert_eq!(send_events(&source, tablet, CANCELLATION), "");
+    assert!(!get_board().has_emergency(UnitId(0)));
+    assert_eq!(
+        send_events(&source, [127, 0, 0, 1], &format!("{CHAT}{MARKER}")),
+        ""
+    );
+}
+
+#[test]
+fn command_gets_every_text_before_any_repeat_and_a_new_one_first() {
+    let source = create_source(&CotConfig::default());
+    source.handle.update_state(|state| {
+        state.units[0].as_mut().unwrap().role = Some(firemesh_types::UnitRole::Command);
+    });
+    let add_text =
+        |unit, text: String| add_message(&source.handle, UnitId(unit), MessageBody::Text { text });
+    for index in 0..1000 {
+        add_text(1 + index / 4, format!("Check-in {index}"));
+    }
+    let mut stream = ChatStream::default();
+    let mut take_events = || {
+        stream.look_up_chats(&source.handle);
+        Vec::from_iter(std::iter::from_fn(|| stream.encode_next_event(&source)))
+    };
+    let mut events = take_events();
+    add_text(499, "Need a medic".to_owned());
+    let first_count = events.len();
+    events.extend((0..5).flat_map(|_| take_events()));
+    assert!(events[first_count].contains("medic"));
+    assert_eq!(events.len(), 1001);
+    // All of these ids start with the same code.
+    let answer = send_events(&source, [127, 0, 0, 1], &CHAT.replace("Water", "ACK 0000"));
+    assert!(answer.contains("several messages have that code"));
+}
+
+#[test]
+fn emergency_overtakes_the_alerts_that_wait_for_a_slow_link() {
+    let source = create_source(&CotConfig::default());
+    source.handle.update_state(|state| {
+        for unit in (1..499).map(UnitId) {
+            state.apply_event(&FeedEvent::KeyMarked(KeyId { unit, epoch: 0 }));
+        }
+    });
+    let (mut write_count, mut has_emergency) = (0, false);
+    let perimeter_stream = PerimeterStream::for_stream(&source);
+    let _ = source.send_batches(AlertStream::default(), perimeter_stream, |batch| {
+        write_count += 1;
+        has_emergency = batch.concat().contains("firemesh-emergency-499");
+        if has_emergency || write_count == 4 {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        if write_count == 1 {
+            assert!(batch.concat().len() >= BATCH_EXTRA_BYTES);
+            let text = String::new();
+            add_message(&source.handle, UnitId(499), MessageBody::Emergency { text });
+        }
+        thread::sleep(Duration::from_secs(1));
+        Ok(())
+    });
+    assert!(has_emergency);
+}
