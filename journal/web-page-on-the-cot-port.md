@@ -11,10 +11,11 @@ Requiring `<` first was rejected, because a relay that joins a stream in the mid
 
 | Default of `input_from` | Verdict |
 | --- | --- |
-| The own host only | An upgrade would cost every crew with a tablet its 911 |
+| The own host for everything, and any host for an emergency | Built first. A stranger could still send rescuers to the unit, and cancellations needed a table of addresses. |
 | Refuse to start without the setting | The package restarts the node, so an upgrade would take the unit off the mesh |
-| **The own host for everything, and any host for an emergency** | Chosen. Such a host cancels only a beacon that came from its address. The log and the status name the setting. |
+| **The own host and `safety_zones_from` only** | Chosen. The log's start, the status and a chat to each unlisted client as it connects name the setting. |
 
-**Tests.** `http_request_signs_nothing_and_is_disconnected`, `stream_that_a_browser_can_open_is_foreign_before_any_event_ends`, `other_host_can_by_default_only_raise_and_cancel_its_own_emergency`.
+**Tests.** `http_request_signs_nothing_and_is_disconnected`, `stream_that_a_browser_can_open_is_foreign_before_any_event_ends`, `other_host_signs_nothing_by_default_and_is_told_when_it_connects`,
+`status_names_the_missing_input_from_of_a_port_that_other_hosts_reach`.
 
-**Cost.** Tablets must be listed to acknowledge, chat or draw. Until they are, a stranger on their network can raise a false emergency.
+**Cost.** After the upgrade a tablet's beacon is refused until its address is listed.

@@ -2,7 +2,6 @@
 //! with no chat or drawing.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -19,16 +18,9 @@ const MAX_PENDING_COUNT: usize = 64;
 #[derive(Clone)]
 pub(super) struct Beacons {
     handle: NodeHandle,
-    /// By tag, those that have come in this boot and are pending or open.
-    beacons: Arc<Mutex<BTreeMap<String, Beacon>>>,
+    /// By tag, the text of each emergency that is not signed yet. ATAK sends a beacon only once.
+    pending_texts: Arc<Mutex<BTreeMap<String, String>>>,
     retry_requests: SyncSender<()>,
-}
-
-struct Beacon {
-    /// `None` for a server.
-    address: Option<IpAddr>,
-    /// The text of its emergency, until that is signed. ATAK sends a beacon only once.
-    pending_text: Option<String>,
 }
 
 impl Beacons {
@@ -36,13 +28,13 @@ impl Beacons {
         let (retry_requests, receiver) = mpsc::sync_channel(1);
         let beacons = Self {
             handle,
-            beacons: Arc::default(),
+            pending_texts: Arc::default(),
             retry_requests,
         };
         let retrier = beacons.clone();
         spawn_essential_thread("cot-beacons", move || {
             for () in receiver {
-                while retrier.sign_pending_beacons(&mut retrier.lock_beacons()) {
+                while retrier.sign_pending_beacons(&mut retrier.lock_pending_texts()) {
                     thread::sleep(RETRY_INTERVAL);
                 }
             }
@@ -59,81 +51,58 @@ impl Beacons {
         &self,
         uid: &str,
         description: &str,
-        address: Option<IpAddr>,
         on_store: impl FnOnce(Result<(), MessageRefusal>) + Send + 'static,
     ) -> Result<(), String> {
-        let (tag, mut beacons) = (format_beacon_tag(uid), self.lock_beacons());
+        let (tag, mut pending_texts) = (format_beacon_tag(uid), self.lock_pending_texts());
         if !self.list_tagged_emergencies(&tag).is_empty() {
             return Ok(());
         }
-        beacons.retain(|tag, beacon| {
-            beacon.pending_text.is_some() || !self.list_tagged_emergencies(tag).is_empty()
-        });
+        pending_texts.remove(&tag);
         let text = format!("{description} {tag}");
-        let result = self.sign_emergency(&tag, text.clone(), on_store);
-        let pending_count = beacons
-            .values()
-            .filter(|beacon| beacon.pending_text.is_some());
-        if result.is_err() && pending_count.count() >= MAX_PENDING_COUNT {
-            return result;
+        match self.sign_emergency(&tag, text.clone(), on_store) {
+            Err(cause) if pending_texts.len() < MAX_PENDING_COUNT => {
+                pending_texts.insert(tag, text);
+                let _ = self.retry_requests.try_send(());
+                Err(format!("{cause}; the node keeps trying"))
+            }
+            result => result,
         }
-        let pending_text = result.is_err().then_some(text);
-        let address = beacons.get(&tag).map_or(address, |first| first.address);
-        beacons.insert(
-            tag,
-            Beacon {
-                address,
-                pending_text,
-            },
-        );
-        result.map_err(|cause| {
-            let _ = self.retry_requests.try_send(());
-            format!("{cause}; the node keeps trying")
-        })
     }
 
-    /// With a `required_address`, only a beacon that has come from it in this boot is cancelled.
     pub fn cancel_emergency(
         &self,
         uid: &str,
-        required_address: Option<IpAddr>,
         on_store: impl FnOnce(Result<(), MessageRefusal>) + Send + 'static,
     ) -> Result<(), String> {
-        let (tag, mut beacons) = (format_beacon_tag(uid), self.lock_beacons());
-        let (ids, beacon) = (self.list_tagged_emergencies(&tag), beacons.get(&tag));
-        if ids.is_empty() && beacon.is_none_or(|beacon| beacon.pending_text.is_none()) {
-            return Err("that beacon has no open emergency".to_owned());
+        let (tag, mut pending_texts) = (format_beacon_tag(uid), self.lock_pending_texts());
+        let (ids, pending_text) = (
+            self.list_tagged_emergencies(&tag),
+            pending_texts.remove(&tag),
+        );
+        if ids.is_empty() {
+            return (pending_text.map(drop)).ok_or("that beacon has no open emergency".to_owned());
         }
-        if let Some(address) = required_address
-            && beacon.is_none_or(|beacon| beacon.address != required_address)
-        {
-            return Err(format!(
-                "{address} is not in output.cot.input_from; cancel on the node's map"
-            ));
-        }
-        if !ids.is_empty() {
-            let bodies = ids.into_iter().map(|target| MessageBody::Cancellation {
-                target,
-                on_behalf_of: None,
-            });
-            (self.handle.sign_messages(bodies.collect(), on_store))
-                .map_err(|refusal| refusal.to_string())?;
-        }
-        beacons.remove(&tag);
-        // A pending beacon may have only that emergency to stand for it.
-        self.sign_pending_beacons(&mut beacons);
+        let bodies = ids.into_iter().map(|target| MessageBody::Cancellation {
+            target,
+            on_behalf_of: None,
+        });
+        (self.handle.sign_messages(bodies.collect(), on_store))
+            .map_err(|refusal| refusal.to_string())?;
+        // A pending beacon may have had only that emergency to stand for it.
+        self.sign_pending_beacons(&mut pending_texts);
         Ok(())
     }
 
     /// Returns whether one is still pending.
-    fn sign_pending_beacons(&self, beacons: &mut BTreeMap<String, Beacon>) -> bool {
-        for (tag, beacon) in beacons.iter_mut() {
-            if let Some(text) = &beacon.pending_text {
-                if self.sign_emergency(tag, text.clone(), drop).is_err() {
-                    return true;
-                }
-                beacon.pending_text = None;
+    fn sign_pending_beacons(&self, pending_texts: &mut BTreeMap<String, String>) -> bool {
+        while let Some(entry) = pending_texts.first_entry() {
+            if self
+                .sign_emergency(entry.key(), entry.get().clone(), drop)
+                .is_err()
+            {
+                return true;
             }
+            entry.remove();
         }
         false
     }
@@ -165,8 +134,10 @@ impl Beacons {
             .collect()
     }
 
-    fn lock_beacons(&self) -> MutexGuard<'_, BTreeMap<String, Beacon>> {
-        self.beacons.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock_pending_texts(&self) -> MutexGuard<'_, BTreeMap<String, String>> {
+        self.pending_texts
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -26,8 +26,7 @@ use super::source::EventSource;
 use crate::clock::read_wall_clock_ms;
 use crate::warning::print_warning;
 
-/// A client's position reports would otherwise fill the log. The answers to a drawing that is
-/// repeated within it are one chat message, too.
+/// A client's position reports would otherwise fill the log.
 const LOG_INTERVAL: Duration = Duration::from_secs(600);
 const MAX_LOGGED_LINE_COUNT: usize = 64;
 /// Two of these, and the rest of an emergency's text, fit in a message.
@@ -74,6 +73,14 @@ impl<'a> ClientInput<'a> {
     pub fn read_events(&mut self, mut stream: impl Read) -> io::Result<()> {
         let (mut reader, mut buffer) = (EventReader::default(), [0; 2048]);
         let mut detector = ForeignStreamDetector::default();
+        // Its user must not learn this first at an emergency.
+        if let Some(address) = self.find_unlisted_address() {
+            let text = format!(
+                "This node takes NO emergency, chat or zone from you, because your address {address} is not in its output.cot.input_from."
+            );
+            self.replies
+                .add_chat(Some(&format!("{} {text}", get_answer_period())), text);
+        }
         // A repeat is recognized only once the stored messages are shown.
         self.source.handle.wait_for_protocol();
         loop {
@@ -149,8 +156,8 @@ impl<'a> ClientInput<'a> {
             ),
             _ => (format!("item {name:?}"), true),
         };
-        let period = read_wall_clock_ms() / LOG_INTERVAL.as_millis() as i64;
-        let key = is_repeated.then(|| format!("{period} {}", shorten_text(&event.uid)));
+        let key =
+            is_repeated.then(|| format!("{} {}", get_answer_period(), shorten_text(&event.uid)));
         let (replies, is_urgent) = (
             self.replies.clone(),
             matches!(event.content, EventContent::Emergency { .. }),
@@ -174,17 +181,7 @@ impl<'a> ClientInput<'a> {
         let on_store = move |result: Result<(), MessageRefusal>| {
             result.unwrap_or_else(|refusal| respond(refusal.to_string()))
         };
-        let (beacons, unlisted_address) = (&self.source.beacons, self.find_unlisted_address());
-        let address = match self.peer {
-            Peer::Client(address) => Some(address),
-            Peer::Server { .. } => None,
-        };
-        // Without `input_from`, any host may still call for help.
-        let is_open_to_all = self.source.input_from.is_none()
-            && matches!(
-                event.content,
-                EventContent::Emergency { .. } | EventContent::Cancellation
-            );
+        let beacons = &self.source.beacons;
         match &event.content {
             EventContent::Ping => {
                 self.replies.add_pong();
@@ -193,10 +190,10 @@ impl<'a> ClientInput<'a> {
             EventContent::SelfReport | EventContent::Unsupported | EventContent::Other => {
                 Err("the mesh takes only emergency beacons, chat and zones".to_owned())
             }
-            _ if unlisted_address.is_some() && !is_open_to_all => {
+            _ if self.find_unlisted_address().is_some() => {
                 Err("the client is not in output.cot.input_from".to_owned())
             }
-            EventContent::Cancellation if address.is_none() => {
+            EventContent::Cancellation if matches!(self.peer, Peer::Server { .. }) => {
                 Err("a server does not show who has cancelled; cancel on the node's map".to_owned())
             }
             _ if self.is_from_other_device(event) => {
@@ -209,16 +206,9 @@ impl<'a> ClientInput<'a> {
             }
             EventContent::Emergency { title, callsign } => {
                 let [title, callsign] = [title, callsign].map(|text| shorten_text(text));
-                beacons.raise_emergency(
-                    &event.uid,
-                    &format!("{title} from {callsign}"),
-                    address,
-                    on_store,
-                )
+                beacons.raise_emergency(&event.uid, &format!("{title} from {callsign}"), on_store)
             }
-            EventContent::Cancellation => {
-                beacons.cancel_emergency(&event.uid, unlisted_address, on_store)
-            }
+            EventContent::Cancellation => beacons.cancel_emergency(&event.uid, on_store),
             EventContent::Chat { room_id, .. }
                 if ![CHAT_ROOM, LEGACY_CHAT_ROOM].contains(&room_id.as_str()) =>
             {
@@ -355,6 +345,11 @@ impl<'a> ClientInput<'a> {
             print_warning(format_args!("CoT from {name} is not forwarded: {cause}"));
         }
     }
+}
+
+/// Equal answers within one period are one chat message.
+fn get_answer_period() -> i64 {
+    read_wall_clock_ms() / LOG_INTERVAL.as_millis() as i64
 }
 
 /// An emergency must not fail for its text, so that is cut, and its control characters replaced.

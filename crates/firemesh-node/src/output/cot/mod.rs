@@ -85,7 +85,7 @@ pub struct CotConfig {
     pub alert_kinds: Vec<AlertKind>,
     pub send_perimeter: bool,
     /// The TCP clients whose emergencies, chat and hazards the node signs. `None` stands for this
-    /// host and `safety_zones_from`, and lets any other raise an emergency.
+    /// host and `safety_zones_from`.
     pub input_from: Option<Vec<IpAddr>>,
     /// The TCP clients that may also draw safety zones and escape routes, which crews rely on.
     pub safety_zones_from: Vec<IpAddr>,
@@ -177,8 +177,8 @@ pub(super) fn start_output(
             bind_tcp_listener(address).with_context(|| format!("cannot listen on {address}"))?;
         if config.input_from.is_none() && !address.ip().to_canonical().is_loopback() {
             let name = format!("cot tcp:{address}");
-            let problem = "output.cot.input_from is not set, so any host can raise this unit's \
-                emergency, and other hosts cannot acknowledge, chat or draw; list the tablets' addresses";
+            let problem = "output.cot.input_from is not set, so the node takes no emergency, chat or \
+                zone from other hosts; list the tablets' addresses, or set it to []";
             print_warning(format_args!("{name}: {problem}"));
             let output = (name, LinkHealth::from_lasting_problem(problem.to_owned()));
             handle.update_state(|state| state.outputs.push(output));

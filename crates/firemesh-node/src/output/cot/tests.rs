@@ -75,25 +75,41 @@ fn send_events(source: &EventSource, address: [u8; 4], text: &str) -> String {
 }
 
 #[test]
-fn other_host_can_by_default_only_raise_and_cancel_its_own_emergency() {
-    let source = create_source(&CotConfig::default());
-    let ([tablet, stranger], get_board) = ([[192, 0, 2, 1], [192, 0, 2, 2]], || {
-        source.handle.get_message_board()
-    });
-    for event in [CHAT, MARKER] {
-        assert!(send_events(&source, tablet, event).contains("not in output.cot.input_from"));
+fn other_host_signs_nothing_by_default_and_is_told_when_it_connects() {
+    let (source, tablet) = (create_source(&CotConfig::default()), [192, 0, 2, 1]);
+    assert!(
+        send_events(&source, tablet, "").contains("192.0.2.1 is not in its output.cot.input_from")
+    );
+    for event in [BEACON, CHAT, MARKER] {
+        assert!(send_events(&source, tablet, event).contains("NOT confirmed"));
     }
-    assert_eq!(get_board().get_revision(), 0);
-    assert_eq!(send_events(&source, tablet, BEACON), "");
-    let answers = send_events(&source, stranger, &format!("{BEACON}{CANCELLATION}"));
-    assert!(answers.contains("Your cancellation is NOT confirmed"));
-    assert!(get_board().has_emergency(UnitId(0)));
-    assert_eq!(send_events(&source, tablet, CANCELLATION), "");
-    assert!(!get_board().has_emergency(UnitId(0)));
+    assert_eq!(source.handle.get_message_board().get_revision(), 0);
     assert_eq!(
-        send_events(&source, [127, 0, 0, 1], &format!("{CHAT}{MARKER}")),
+        send_events(&source, [127, 0, 0, 1], &[BEACON, CHAT, MARKER].concat()),
         ""
     );
+    send_events(&source, tablet, CANCELLATION);
+    assert!(source.handle.get_message_board().has_emergency(UnitId(0)));
+}
+
+#[test]
+fn status_names_the_missing_input_from_of_a_port_that_other_hosts_reach() {
+    for (text, expected_count) in [
+        ("tcp_listen = '0.0.0.0:0'", 1),
+        ("tcp_listen = '0.0.0.0:0'\ninput_from = []", 0),
+        ("tcp_listen = '127.0.0.1:0'", 0),
+    ] {
+        let handle = NodeHandle::new(NodeState::new(UnitId(0), 500), drop);
+        let alerts = AlertEvaluator::new(Default::default(), handle.clone()).unwrap();
+        start_output(&toml::from_str(text).unwrap(), &handle, &alerts, None).unwrap();
+        let outputs = handle.read_state(|state| state.outputs.clone());
+        let problems = (outputs.iter())
+            .filter_map(|(_, health)| health.describe_problem(read_monotonic_clock()));
+        assert_eq!(
+            problems.filter(|text| text.contains("input_from")).count(),
+            expected_count
+        );
+    }
 }
 
 #[test]
