@@ -60,7 +60,7 @@ struct Content {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Correction {
     revision: u16,
-    /// Is added to the content's time, and to a zone's expiry.
+    /// Is added to the content's time, or to 0 if it has none, and to a zone's expiry.
     offset_ms: i64,
 }
 
@@ -98,6 +98,7 @@ impl SignedMessage {
     }
 
     /// Returns the message with the same id under a key of its unit, with its dates later by `shift_ms`.
+    /// A message without a time gets `shift_ms` as its time.
     pub fn sign_again(&self, identity: &Identity, shift_ms: i64) -> Option<Self> {
         let (_, _, content) = postcard::from_bytes::<(u8, u16, Content)>(&self.bytes).ok()?;
         let correction = Correction {
@@ -210,7 +211,8 @@ impl SignedMessage {
         hasher.update(&serialize(&content));
         // A supersession's successor is only evidence, which no node shows.
         let target = target.filter(|_| matches!(content.body, MessageBody::Cancellation { .. }));
-        let time_ms = (content.time_ms).map(|time_ms| time_ms.saturating_add(correction.offset_ms));
+        let time_ms = (content.time_ms.or((correction.revision > 0).then_some(0)))
+            .map(|time_ms| time_ms.saturating_add(correction.offset_ms));
         let mut serial = (content.serial_offset).wrapping_add(content.time_ms.unwrap_or(0) as u64);
         if correction.offset_ms > 0 {
             serial = serial.max(time_ms.unwrap_or(0).max(0) as u64);

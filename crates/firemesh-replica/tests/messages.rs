@@ -2,6 +2,8 @@
 
 #[path = "messages/key_changes.rs"]
 mod key_changes;
+#[path = "messages/quotas.rs"]
+mod quotas;
 #[path = "messages/retired_keys.rs"]
 mod retired_keys;
 #[path = "messages/traffic.rs"]
@@ -33,6 +35,7 @@ const NOW_MS: UnixMs = 1_800_000_000_000;
 const DAY_MS: UnixMs = 24 * 3_600_000;
 const COMMAND: usize = 0;
 const CREW: usize = 2;
+const EMERGENCY_QUOTA: u64 = 16;
 
 /// Units 0 and 1 have the command role, and 2 and 3 none.
 struct Fleet {
@@ -270,10 +273,16 @@ fn result_depends_on_neither_order_nor_repeats_nor_grouping() {
             "seed {seed}"
         );
 
+        let orders = messages[..2].to_vec();
         messages.shuffle(&mut rng);
-        let (mut first, mut second) = (fleet.start_node(), fleet.start_node());
-        first.merge_slowly(&messages[..30]);
-        second.merge_slowly(&messages[20..]);
+        // A receipt's holder has its order, and offers again what was refused without that.
+        let [mut first, second] = [&messages[..30], &messages[20..]].map(|part| {
+            let mut offered = [part, &orders].concat();
+            offered.shuffle(&mut rng);
+            let mut node = fleet.start_node();
+            node.merge_slowly(offered.iter().chain(&offered));
+            node
+        });
         for bytes in second.list_shared() {
             first.now = first.now + Duration::from_secs(60);
             first.merge_bytes(&bytes);
@@ -313,7 +322,7 @@ fn nodes_share_the_same_whenever_each_learned_of_a_revocation() {
 fn replayed_emergency_stays_away_after_its_cancellation_is_displaced() {
     let fleet = Fleet::enroll();
     let mut node = fleet.start_node();
-    let emergencies = Vec::from_iter((0..10).map(|serial| fleet.raise_emergency(CREW, serial)));
+    let emergencies = Vec::from_iter((0..22).map(|serial| fleet.raise_emergency(CREW, serial)));
     let cancellations = Vec::from_iter(
         emergencies
             .iter()
@@ -338,12 +347,12 @@ fn flooder_is_refused_and_delays_no_other_sender_key_or_class() {
         }))
         .count()
     };
-    assert_eq!(count_taken(&mut node, 0..100), 12);
+    assert_eq!(count_taken(&mut node, 0..200), 72);
     node.now = node.now + Duration::from_secs(25);
-    assert_eq!(count_taken(&mut node, 100..200), 0);
+    assert_eq!(count_taken(&mut node, 200..300), 0);
     node.sender = Some(UnitId(3));
-    assert_eq!(count_taken(&mut node, 100..104), 2);
-    assert_eq!(node.list_shared().len(), 4);
+    assert_eq!(count_taken(&mut node, 200..208), 4);
+    assert_eq!(node.list_shared().len(), EMERGENCY_QUOTA as usize);
     assert!(node.merge(&fleet.raise_emergency(3, 0)));
     assert!(node.merge(&fleet.sign(
         CREW,
@@ -352,7 +361,7 @@ fn flooder_is_refused_and_delays_no_other_sender_key_or_class() {
             text: "Water".to_owned()
         }
     )));
-    assert!(node.merge(&fleet.cancel(COMMAND, &fleet.raise_emergency(CREW, 101))));
+    assert!(node.merge(&fleet.cancel(COMMAND, &fleet.raise_emergency(CREW, 201))));
 }
 
 #[test]
@@ -417,14 +426,16 @@ fn stored_emergency_is_raised_again_if_those_of_a_lost_disk_displace_it() {
         );
         author.resume_emergencies(store);
     });
-    for serial in 1..5 {
+    for serial in 1..=EMERGENCY_QUOTA {
         node.merge(&fleet.cancel(CREW, &fleet.raise_emergency(CREW, serial)));
     }
     node.run_author(&fleet, |store, signatory| {
         author.repeat_displaced(store, signatory)
     });
     let messages = author.take_signed_messages();
-    assert!(matches!(&messages[..], [message] if message.body.is_alarming() && message.serial > 4));
+    assert!(
+        matches!(&messages[..], [message] if message.body.is_alarming() && message.serial > EMERGENCY_QUOTA)
+    );
 }
 
 #[test]
@@ -442,9 +453,9 @@ fn only_the_issuers_tally_replaces_a_receipt() {
         fleet.sign(index, 0, body)
     });
     node.merge_slowly([&order, &receipt, &foreign_tally]);
-    node.assert_shares(&[&order, &receipt, &foreign_tally]);
+    node.assert_shares(&[&order, &receipt]);
     node.merge(&tally);
-    node.assert_shares(&[&order, &tally, &foreign_tally]);
+    node.assert_shares(&[&order, &tally]);
 }
 
 #[test]

@@ -165,9 +165,16 @@ pub enum MessageRefusal {
     )]
     Outranked,
     #[error(
-        "command has not received this unit's last {0} texts, and one more would displace the oldest"
+        "command has not received the oldest of this unit's last {0} texts, which one more would displace"
     )]
     UnreceivedTexts(usize),
+    #[error(
+        "this unit has {0} orders of the last 24 hours, and one more would displace the order {1}, \
+         which is in force; supersede that one, or use another node with the command role"
+    )]
+    TooManyOrders(usize, MessageId),
+    #[error("the order {0} has already superseded that order; read it, and supersede it instead")]
+    AlreadySuperseded(MessageId),
     #[error(
         "cannot save the message in the node's state directory: {0}; the node spreads it only \
          while it runs"

@@ -115,9 +115,10 @@ impl From<MessageRefusal> for ApiError {
             | InvalidShape(_)
             | InvalidTraffic
             | UnknownUnit(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            AlreadySuperseded(_) => StatusCode::UNPROCESSABLE_ENTITY,
             UnknownMessage(_) => StatusCode::NOT_FOUND,
             NoCommandRole(_) | NotAddressed(_) | RetiredKey | Outranked => StatusCode::FORBIDDEN,
-            TooFrequent { .. } | UnreceivedTexts(_) | TooManyZones(_) => {
+            TooFrequent { .. } | UnreceivedTexts(_) | TooManyOrders(..) | TooManyZones(_) => {
                 StatusCode::TOO_MANY_REQUESTS
             }
             NoTime | DisputedTime | NotSaved(_) | Unavailable => StatusCode::SERVICE_UNAVAILABLE,

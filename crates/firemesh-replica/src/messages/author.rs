@@ -1,7 +1,7 @@
 //! Signs the node's messages: those that its user asks for, and the receipts, tallies and repeats
 //! that need no person.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use firemesh_log::{Identity, MessageStamp, RunReceipt, SignedMessage};
@@ -12,7 +12,8 @@ use firemesh_types::{
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::quota::Class;
+use super::in_force::{check_displacement, is_text_recipient, list_emergencies_to_repeat};
+use super::quota::{Account, Class, RateLimiter};
 use super::receipt_carrier::ReceiptCarrier;
 use super::retired_keys::sign_repeat;
 use super::store::{Entry, MessageContext, MessageStore, Origin};
@@ -28,13 +29,9 @@ pub struct Signatory<'a> {
     pub wall_clock_ms: UnixMs,
 }
 
-struct PendingReceipt {
-    /// The first store of the file that holds the message.
-    store_number: u64,
-    due: Monotonic,
-}
-
 struct PendingTally {
+    /// The tally that has waited longest goes first when the rate is short.
+    scheduled_at: Monotonic,
     due: Monotonic,
     /// The receipts that have come in runs. If the node stops, their units repeat them.
     run_states: BTreeMap<UnitId, ReceiptState>,
@@ -42,23 +39,25 @@ struct PendingTally {
 
 pub struct MessageAuthor {
     rng: ChaCha8Rng,
-    /// By the id of the order or text.
-    pending_receipts: BTreeMap<MessageId, PendingReceipt>,
+    /// The first store of the file that holds each order or text, and its id.
+    pending_receipts: BTreeSet<(u64, MessageId)>,
     pending_tallies: BTreeMap<MessageId, PendingTally>,
     carrier: ReceiptCarrier,
+    /// Counts only what this boot has signed anew.
+    rate_limiter: RateLimiter,
     /// What the user has said since the boot, and what no message from a lost disk may displace.
-    fresh_bodies: BTreeMap<MessageId, MessageBody>,
+    fresh_messages: BTreeMap<MessageId, Message>,
     signed_messages: Vec<Message>,
     /// True if another author signs under the same key.
     pub is_disabled: bool,
 }
 
 impl Signatory<'_> {
-    pub(super) fn get_key(&self) -> KeyId {
+    pub(crate) fn get_key(&self) -> KeyId {
         self.identity.certificate.key
     }
 
-    fn is_trusted(&self) -> bool {
+    pub(crate) fn is_trusted(&self) -> bool {
         self.context.directory.get_known_trust(self.get_key()) == Trust::Trusted
     }
 
@@ -72,10 +71,11 @@ impl MessageAuthor {
     pub fn new(seed: [u8; 32]) -> Self {
         Self {
             rng: ChaCha8Rng::from_seed(seed),
-            pending_receipts: BTreeMap::new(),
+            pending_receipts: BTreeSet::new(),
             pending_tallies: BTreeMap::new(),
             carrier: ReceiptCarrier::default(),
-            fresh_bodies: BTreeMap::new(),
+            rate_limiter: RateLimiter::default(),
+            fresh_messages: BTreeMap::new(),
             signed_messages: Vec::new(),
             is_disabled: false,
         }
@@ -113,28 +113,34 @@ impl MessageAuthor {
         signatory: Signatory,
         bodies: &[MessageBody],
     ) -> Result<Vec<MessageId>, MessageRefusal> {
-        // Other nodes would refuse a further one, and then show it long after the cancellation of the rest.
-        if let [MessageBody::Emergency { .. }] = bodies
-            && store.count_available(signatory.context, signatory.get_key(), Class::Emergency) == 0
-            && let Some(id) = store.find_newest_emergency(signatory.get_key())
-            && store.get_cancellation(id).is_none()
-        {
-            return Ok(vec![id]);
-        }
-        if (bodies.iter()).any(|body| matches!(body, MessageBody::Text { .. }))
-            && let Some(count) =
-                store.find_unreceived_text_count(signatory.context, signatory.get_key())
-        {
-            return Err(MessageRefusal::UnreceivedTexts(count));
-        }
-        let ids = self.sign_and_add(store, signatory, bodies)?;
-        for (id, body) in ids.iter().zip(bodies) {
-            if matches!(body, MessageBody::Emergency { .. }) || body.get_subject().is_some() {
-                self.fresh_bodies.insert(*id, body.clone());
+        let (context, key) = (signatory.context, signatory.get_key());
+        let mut batch = Vec::new();
+        if let [body @ MessageBody::Emergency { .. }] = bodies {
+            // Past the rate, a press confirms the same emergency, unless a cancellation has followed that.
+            let mut uncancelled = (store.iter_emergencies(key).rev())
+                .take_while(|held| store.get_cancellation(held.id).is_none());
+            if self.count_available(context, (key, Class::Emergency)) == 0
+                && let Some(open) = uncancelled.find(|open| open.body == *body)
+            {
+                return Ok(vec![open.id]);
             }
+            batch = list_emergencies_to_repeat(store, context, key, body);
         }
-        (self.fresh_bodies).retain(|id, _| store.get_entry(*id).is_some());
-        Ok(ids)
+        let repeat_count = batch.len();
+        batch.extend_from_slice(bodies);
+        let mut ids = self.sign_and_add(store, signatory, &batch)?;
+        let signed = ids
+            .iter()
+            .filter_map(|id| Some(store.get_entry(*id)?.get_message()));
+        let fresh = signed.filter(|new| {
+            matches!(new.body, MessageBody::Emergency { .. }) || new.body.get_subject().is_some()
+        });
+        (self.fresh_messages).extend(fresh.map(|new| (new.id, new.clone())));
+        store
+            .take_displaced_ids()
+            .iter()
+            .for_each(|id| _ = self.fresh_messages.remove(id));
+        Ok(ids.split_off(repeat_count))
     }
 
     /// Call it once the file is loaded. An open emergency that was confirmed must not be displaced either.
@@ -147,7 +153,7 @@ impl MessageAuthor {
             matches!(message.body, MessageBody::Emergency { .. })
                 && store.get_cancellation(message.id).is_none()
         });
-        (self.fresh_bodies).extend(open.map(|message| (message.id, message.body.clone())));
+        (self.fresh_messages).extend(open.map(|message| (message.id, message.clone())));
     }
 
     /// Takes each message that the store has shown. `store_number` is that of the file's next store.
@@ -161,65 +167,82 @@ impl MessageAuthor {
         let (own_unit, now) = (signatory.get_key().unit, signatory.context.now);
         let needs_receipt = match &message.body {
             MessageBody::Order { addressees, .. } => addressees.contains(own_unit),
-            MessageBody::Text { .. } => signatory.has_command_role(),
+            MessageBody::Text { .. } => {
+                signatory.has_command_role()
+                    && is_text_recipient(signatory.context, message, own_unit)
+            }
             MessageBody::Cancellation { target, .. } => {
-                self.fresh_bodies.remove(target);
+                self.fresh_messages.remove(target);
                 false
             }
             _ => false,
         };
         if needs_receipt {
-            (self.pending_receipts).insert(
-                message.id,
-                PendingReceipt {
-                    store_number,
-                    due: now,
-                },
-            );
+            self.pending_receipts.insert((store_number, message.id));
         }
-        if (store.get_entry(message.id)).is_some_and(|entry| entry.is_withheld) {
-            self.carrier.add_receipt(now, message.id);
+        if let MessageBody::Receipt { state, .. } = message.body
+            && (store.get_entry(message.id)).is_some_and(|entry| entry.is_withheld)
+        {
+            self.carrier.add_receipt(now, message.id, state);
         }
-        // Receipts can arrive before their order, at an issuer that has lost its disk.
         let order_id = message.body.get_target().unwrap_or(message.id);
         if store.get_issuer(order_id) == Some(own_unit) {
             self.schedule_tally(now, order_id);
         }
     }
 
+    /// Call it when the node's key has changed. The earlier one may have lacked the role or the trust for a
+    /// receipt. Returns whether a receipt waits for a store.
+    pub fn observe_held_messages(
+        &mut self,
+        store: &MessageStore,
+        signatory: Signatory,
+        store_number: u64,
+    ) -> bool {
+        for entry in store.iter_entries() {
+            self.observe_message(store, signatory, entry.get_message(), store_number);
+        }
+        !self.pending_receipts.is_empty()
+    }
+
     /// Signs again, once, what a message of the node's own key has displaced. That one is from a
     /// disk that was lost, and has the higher serial because a clock was wrong.
     pub fn repeat_displaced(&mut self, store: &mut MessageStore, signatory: Signatory) {
-        let displaced = (self.fresh_bodies).extract_if(.., |id, _| store.get_entry(*id).is_none());
-        for (_, body) in Vec::from_iter(displaced) {
-            let _ = self.sign_and_add(store, signatory, &[body]);
+        for id in store.take_displaced_ids() {
+            if let Some(message) = self.fresh_messages.remove(&id)
+                && message.key == signatory.get_key()
+                && !precedes_held_emergencies(store, signatory.context, &message)
+            {
+                let _ = self.sign_and_add(store, signatory, &[message.body]);
+            }
         }
     }
 
     /// Signs the receipts and tallies that are due. Stores up to `durable_number` have succeeded.
     pub fn poll(&mut self, store: &mut MessageStore, signatory: Signatory, durable_number: u64) {
         let (own_unit, now) = (signatory.get_key().unit, signatory.context.now);
-        let receipts = (self.pending_receipts).extract_if(.., |id, receipt| {
-            receipt.due <= now && receipt.store_number <= durable_number
-                || store.get_entry(*id).is_none()
-        });
-        let receipts = receipts.filter(|(message, _)| {
-            store.get_entry(*message).is_some_and(Entry::is_trusted)
-                && store.find_receipt_state(*message, own_unit).is_none()
-        });
-        for (message, receipt) in Vec::from_iter(receipts) {
-            let state = ReceiptState::Received;
-            let body = MessageBody::Receipt { message, state };
-            if let Some(due) = self.sign_or_defer(store, signatory, body) {
-                (self.pending_receipts).insert(message, PendingReceipt { due, ..receipt });
+        while let Some(&(store_number, message)) = self.pending_receipts.first()
+            && store_number <= durable_number
+        {
+            self.pending_receipts.pop_first();
+            if store.get_entry(message).is_some_and(Entry::is_trusted)
+                && store.find_receipt_state(message, own_unit).is_none()
+            {
+                let state = ReceiptState::Received;
+                let _ =
+                    self.sign_and_add(store, signatory, &[MessageBody::Receipt { message, state }]);
             }
         }
-        let tallies = (self.pending_tallies).extract_if(.., |_, tally| tally.due <= now);
-        for (order, tally) in Vec::from_iter(tallies) {
-            if let Some(body) = build_tally(store, order, &tally.run_states)
-                && let Some(due) = self.sign_or_defer(store, signatory, body)
-            {
+        let account = (signatory.get_key(), Class::Tally);
+        let mut tallies =
+            Vec::from_iter((self.pending_tallies).extract_if(.., |_, tally| tally.due <= now));
+        tallies.sort_by_key(|(_, tally)| tally.scheduled_at);
+        for (order, tally) in tallies {
+            if self.count_available(signatory.context, account) == 0 {
+                let due = now + signatory.context.get_quota(account.0, account.1).interval;
                 (self.pending_tallies).insert(order, PendingTally { due, ..tally });
+            } else if let Some(body) = build_tally(store, order, &tally.run_states) {
+                let _ = self.sign_and_add(store, signatory, &[body]);
             }
         }
         let is_origin = signatory.identity.certificate.kind.is_origin();
@@ -228,9 +251,9 @@ impl MessageAuthor {
 
     /// Returns when to call `poll`, unless a store is answered earlier.
     pub fn get_deadline(&self, durable_number: u64) -> Option<Monotonic> {
-        let receipts = self.pending_receipts.values();
-        let stored = receipts.filter(|receipt| receipt.store_number <= durable_number);
-        (stored.map(|receipt| receipt.due))
+        let stored = (self.pending_receipts.first())
+            .filter(|(store_number, _)| *store_number <= durable_number);
+        (stored.map(|_| Monotonic::default()).into_iter())
             .chain(self.pending_tallies.values().map(|tally| tally.due))
             .chain(self.carrier.get_deadline())
             .min()
@@ -255,24 +278,37 @@ impl MessageAuthor {
 
     fn schedule_tally(&mut self, now: Monotonic, order: MessageId) -> &mut PendingTally {
         (self.pending_tallies.entry(order)).or_insert(PendingTally {
+            scheduled_at: now,
             due: now + TALLY_DELAY,
             run_states: BTreeMap::new(),
         })
     }
 
-    /// Returns when to try again, if the rate of the key refuses `body`.
-    fn sign_or_defer(
-        &mut self,
-        store: &mut MessageStore,
-        signatory: Signatory,
-        body: MessageBody,
-    ) -> Option<Monotonic> {
-        match self.sign_and_add(store, signatory, &[body]) {
-            Err(MessageRefusal::TooFrequent { interval_s }) => {
-                Some(signatory.context.now + Duration::from_secs(interval_s))
+    fn count_available(&self, context: MessageContext, account @ (key, class): Account) -> u32 {
+        (self.rate_limiter).count_available(context.now, account, context.get_quota(key, class))
+    }
+
+    /// The rate refuses no emergency, and no receipt, of which the store drops a repeat.
+    fn check_rates(
+        &self,
+        store: &MessageStore,
+        context: MessageContext,
+        batch: &[SignedMessage],
+    ) -> Result<(), MessageRefusal> {
+        let mut counts = BTreeMap::<Account, u32>::new();
+        for signed in batch {
+            for (account @ (key, class), _) in store.list_charges(context, signed) {
+                let count = counts.entry(account).or_default();
+                *count += 1;
+                if !matches!(class, Class::Emergency | Class::Receipt(_))
+                    && *count > self.count_available(context, account)
+                {
+                    let interval_s = context.get_quota(key, class).interval.as_secs();
+                    return Err(MessageRefusal::TooFrequent { interval_s });
+                }
             }
-            _ => None,
         }
+        Ok(())
     }
 
     fn sign_and_add(
@@ -285,12 +321,12 @@ impl MessageAuthor {
             return Err(MessageRefusal::Unavailable);
         }
         let (context, key) = (signatory.context, signatory.get_key());
-        let mut serials = list_next_serials(store, key);
-        let mut class_counts = BTreeMap::<Class, u32>::new();
+        let mut serials = BTreeMap::new();
         let mut signed_messages = Vec::new();
         for body in bodies {
             let class = Class::from_body(body);
-            let next_serial = serials.entry((class, body.get_subject())).or_default();
+            let next_serial = (serials.entry((class, body.get_subject())))
+                .or_insert_with(|| store.find_next_serial(key, body));
             let time_ms = context.time_ms.unwrap_or(signatory.wall_clock_ms);
             let serial = (time_ms.max(0) as u64).max(*next_serial);
             *next_serial = serial.saturating_add(1);
@@ -305,22 +341,8 @@ impl MessageAuthor {
             let signed_body = exclude_retired_keys(signatory, body.clone());
             let signed = SignedMessage::sign(signatory.identity, stamp, signed_body, target)?;
             check_references(store, signatory, body)?;
-            let count = class_counts.entry(class).or_default();
-            *count += 1;
-            match class {
-                Class::Emergency => {}
-                _ if !signatory.is_trusted() && !body.is_alarming() => {
-                    return Err(MessageRefusal::RetiredKey);
-                }
-                Class::Cancellation => {}
-                Class::Zone(_) if *count as usize > context.get_quota(key, class).held_count => {
-                    return Err(MessageRefusal::TooManyZones(*count as usize - 1));
-                }
-                _ if *count > store.count_available(context, key, class) => {
-                    let interval_s = context.get_quota(key, class).interval.as_secs();
-                    return Err(MessageRefusal::TooFrequent { interval_s });
-                }
-                _ => {}
+            if !signatory.is_trusted() && !body.is_alarming() {
+                return Err(MessageRefusal::RetiredKey);
             }
             if body.get_zone().is_none() && store.is_outranked(context, &signed) {
                 return Err(MessageRefusal::Outranked);
@@ -328,41 +350,53 @@ impl MessageAuthor {
             signed_messages.push(signed);
         }
         let batch = Vec::from_iter(signed_messages.iter().map(SignedMessage::get_message));
-        if let Some(held_count) = store.find_exceeded_zone_quota(context, &batch) {
-            return Err(MessageRefusal::TooManyZones(held_count));
-        }
+        check_displacement(store, context, &batch)?;
+        self.check_rates(store, context, &signed_messages)?;
         let ids = Vec::from_iter(batch.iter().map(|message| message.id));
         for signed in signed_messages {
-            self.add_signed(store, signatory, signed);
+            let charges = store.list_charges(context, &signed);
+            if self.add_signed(store, signatory, signed) {
+                for (account @ (key, class), _) in charges {
+                    (self.rate_limiter).charge_message(
+                        context.now,
+                        account,
+                        context.get_quota(key, class),
+                    );
+                }
+            }
         }
         Ok(ids)
     }
 
-    /// The store drops an answer that another already covers.
+    /// Returns false for an answer that another already covers, which the store drops.
     pub(super) fn add_signed(
         &mut self,
         store: &mut MessageStore,
         signatory: Signatory,
         signed: SignedMessage,
-    ) {
+    ) -> bool {
         let message = signed.get_message().clone();
-        if store.add_message(signatory.context, signed, Origin::Own) {
-            self.signed_messages.push(message);
-        }
+        let is_added = store.add_message(signatory.context, signed, Origin::Own);
+        self.signed_messages.extend(is_added.then_some(message));
+        is_added
     }
 }
 
-/// Returns the lowest serial that beats each competitor: any key's for a subject, and else those of `key`.
-fn list_next_serials(store: &MessageStore, key: KeyId) -> BTreeMap<(Class, Option<UnitId>), u64> {
-    let mut serials = BTreeMap::new();
-    for message in store.iter_entries().map(Entry::get_message) {
-        let subject = message.body.get_subject();
-        if message.key == key || subject.is_some() {
-            let serial = (serials.entry((Class::from_body(&message.body), subject))).or_default();
-            *serial = message.serial.saturating_add(1).max(*serial);
-        }
-    }
-    serials
+/// Such an emergency is from a restored copy of the disk. The boot that signed the later ones would
+/// have repeated it, had it still been open.
+fn precedes_held_emergencies(
+    store: &MessageStore,
+    context: MessageContext,
+    message: &Message,
+) -> bool {
+    matches!(message.body, MessageBody::Emergency { .. })
+        && message.time_ms.is_some()
+        && (store.iter_emergencies(message.key).next()).is_some_and(|oldest| {
+            message.time_ms < oldest.time_ms
+                && context
+                    .time_ms
+                    .is_none_or(|now_ms| oldest.time_ms <= Some(now_ms))
+        })
 }
 
 /// Lists in a safety zone or an escape route the keys that must be unable to withdraw it.
@@ -403,6 +437,10 @@ fn check_references(
                 && !matches!(get_body(id)?, MessageBody::Order { .. })
             {
                 return Err(MessageRefusal::UnknownMessage(id));
+            }
+            // Two orders would otherwise be in force in place of one.
+            if let Some(successor) = supersedes.and_then(|id| store.find_successor(id)) {
+                return Err(MessageRefusal::AlreadySuperseded(successor));
             }
             Vec::from_iter(addressees.iter())
         }

@@ -10,10 +10,14 @@ use super::{MessageStore, Origin, ProvisionalMessages};
 const HEADER: &[u8] = b"FMMS\x01";
 /// Receipts arrive by the hundred, so they share one write. A failed write is repeated as often.
 const STORE_INTERVAL: Duration = Duration::from_secs(1);
+/// Each store encodes and writes every message, so a large file is stored less often.
+const MAX_BYTES_PER_MS: usize = 10_000;
 
 #[derive(Default)]
 pub(crate) struct MessageFile {
     due: Option<Monotonic>,
+    /// No store begins before this.
+    pause_end: Monotonic,
     requested_count: u64,
     answered_count: u64,
     durable_number: u64,
@@ -22,6 +26,7 @@ pub(crate) struct MessageFile {
 impl MessageFile {
     pub fn schedule_store(&mut self, now: Monotonic, is_urgent: bool) {
         let due = if is_urgent { now } else { now + STORE_INTERVAL };
+        let due = due.max(self.pause_end);
         self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
     }
 
@@ -34,6 +39,11 @@ impl MessageFile {
         let is_due = self.due.take_if(|due| *due <= now).is_some();
         self.requested_count += u64::from(is_due);
         is_due
+    }
+
+    /// Takes the length of the file that the caller stores at `now`.
+    pub fn observe_store(&mut self, now: Monotonic, byte_count: usize) {
+        self.pause_end = now + Duration::from_millis((byte_count / MAX_BYTES_PER_MS) as u64);
     }
 
     pub fn handle_reply(&mut self, now: Monotonic, is_durable: bool) {
@@ -54,17 +64,20 @@ impl MessageFile {
     }
 }
 
-/// Urgent messages come first, so that damage further on spares them. The last items are the ids
-/// of the provisional messages, which no reader can verify as a message.
+/// Urgent messages come first, so that damage further on spares them, and each precedes its answers. The last items are the ids
+/// of the tombstones, as `Origin::Mesh`, and of the provisional messages, which no reader can verify as a message.
 pub(crate) fn encode_messages(store: &MessageStore, provisional: &ProvisionalMessages) -> Vec<u8> {
-    let mut entries = Vec::from_iter(store.iter_entries().chain(store.iter_void_zones()));
+    let mut entries = Vec::from_iter(store.iter_stored_entries());
     entries.retain(|entry| !entry.get_message().body.is_transient());
     entries.sort_by_key(|entry| entry.get_class());
-    let ids = Vec::from_iter(provisional.iter_resumable());
+    let tombstones = entries.iter().filter(|entry| entry.is_tombstone);
+    let ids = (tombstones.map(|entry| (Origin::Mesh, entry.get_message().id)))
+        .chain(provisional.iter_resumable().map(|id| (Origin::Own, id)));
+    let ids = Vec::from_iter(ids);
     (entries
         .iter()
         .map(|entry| (entry.origin, &entry.signed.get_bytes()[..])))
-    .chain(ids.iter().map(|id| (Origin::Own, &id.0[..])))
+    .chain(ids.iter().map(|(origin, id)| (*origin, &id.0[..])))
     .fold(HEADER.to_vec(), |file, item| {
         postcard::to_extend(&item, file).expect("messages serialize to a Vec")
     })

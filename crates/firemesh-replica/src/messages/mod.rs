@@ -2,6 +2,8 @@
 
 mod author;
 mod file;
+mod hidden;
+mod in_force;
 mod provisional;
 mod quota;
 mod receipt_carrier;

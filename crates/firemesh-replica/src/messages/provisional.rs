@@ -1,5 +1,5 @@
 //! Corrects the dates of what the user has sent under a time that no neighbour had confirmed.
-//! Other nodes would otherwise let it expire early, late, or unseen.
+//! Other nodes would otherwise let it expire early, late, unseen or never.
 
 use std::collections::BTreeMap;
 
@@ -7,6 +7,7 @@ use firemesh_clock::AgeStep;
 use firemesh_types::{MessageId, UnixMs};
 
 use super::author::{MessageAuthor, Signatory};
+use super::quota::Class;
 use super::store::{Entry, MessageStore};
 
 /// Exceeds the delay of the frames from which a node reads its neighbours' time.
@@ -67,6 +68,31 @@ impl ProvisionalMessages {
         }
         for dating in self.datings.values_mut() {
             dating.lead_ms = dating.lead_ms.saturating_add(step.back_ms);
+        }
+    }
+
+    /// Dates the orders and texts that the node's key has signed without a time, by when this boot took each.
+    pub fn date_messages(
+        &mut self,
+        store: &mut MessageStore,
+        author: &mut MessageAuthor,
+        signatory: Signatory,
+    ) {
+        let (key, context) = (signatory.get_key(), signatory.context);
+        let Some(time_ms) = context.time_ms.filter(|_| !author.is_disabled) else {
+            return;
+        };
+        let undated = ([Class::Order, Class::Text].into_iter())
+            .flat_map(|class| store.iter_group(key, class))
+            .filter(|entry| entry.get_message().time_ms.is_none() && entry.is_trusted());
+        let dated = undated.filter_map(|entry| {
+            let age_ms = (context.now - entry.trust_since).as_millis() as i64;
+            (entry.signed).sign_again(signatory.identity, time_ms.saturating_sub(age_ms))
+        });
+        for signed in Vec::from_iter(dated) {
+            let id = signed.get_message().id;
+            author.add_signed(store, signatory, signed);
+            self.add_message(store, id);
         }
     }
 

@@ -1,13 +1,14 @@
 //! Puts the node's receipts of large orders in its runs, until the issuer's tally lists them.
 //!
 //! As records they would fill the channel (journal/messages.md). So such a receipt
-//! becomes a record only if the node signs no run that could carry it.
+//! becomes a record only if the node signs no run that could carry it, or if it is an
+//! acknowledgement that the issuer does not answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use firemesh_log::{MAX_RUN_RECEIPT_COUNT, RunReceipt};
-use firemesh_types::{MessageBody, MessageId, Monotonic};
+use firemesh_types::{MessageBody, MessageId, Monotonic, ReceiptState};
 
 use super::store::MessageStore;
 
@@ -17,8 +18,12 @@ const EAGER_DURATION: Duration = Duration::from_secs(5);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(3500);
 /// How long a receipt waits for a run. It covers the pause in signing after a restart.
 const RUN_TIMEOUT: Duration = Duration::from_secs(4);
+/// A run is lost when its unit stops, so an acknowledgement that no tally lists by then is a record too.
+const TALLY_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Schedule {
+    /// Of an acknowledgement, until it is a record.
+    release_time: Option<Monotonic>,
     eager_end: Monotonic,
     /// Each run from then on may carry the receipt.
     due: Monotonic,
@@ -34,11 +39,12 @@ pub(super) struct ReceiptCarrier {
 
 impl ReceiptCarrier {
     /// Takes a receipt that the store withholds.
-    pub fn add_receipt(&mut self, now: Monotonic, id: MessageId) {
+    pub fn add_receipt(&mut self, now: Monotonic, id: MessageId, state: ReceiptState) {
         if self.schedules.is_empty() {
             self.run_time = now;
         }
         self.schedules.entry(id).or_insert(Schedule {
+            release_time: (state == ReceiptState::Acknowledged).then_some(now + TALLY_TIMEOUT),
             eager_end: now + EAGER_DURATION,
             due: now,
         });
@@ -72,10 +78,15 @@ impl ReceiptCarrier {
     /// `is_origin` is false for a unit that never signs a run.
     pub fn poll(&mut self, store: &mut MessageStore, now: Monotonic, is_origin: bool) {
         if !is_origin || now >= self.run_time + RUN_TIMEOUT {
-            (self.schedules.keys()).for_each(|id| store.release_receipt(*id));
+            (std::mem::take(&mut self.schedules).into_keys())
+                .for_each(|id| store.release_receipt(id));
         }
-        (self.schedules)
-            .retain(|id, _| store.get_entry(*id).is_some_and(|entry| entry.is_withheld));
+        self.schedules.retain(|id, schedule| {
+            if schedule.release_time.take_if(|time| *time <= now).is_some() {
+                store.release_receipt(*id);
+            }
+            store.get_entry(*id).is_some()
+        });
     }
 
     pub fn get_deadline(&self) -> Option<Monotonic> {

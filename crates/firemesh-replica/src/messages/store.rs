@@ -1,33 +1,39 @@
 //! The merge rule of messages.
 //!
-//! A key keeps its newest messages of each class, and a message goes once another covers it. Both
-//! are orders on the messages themselves, so arrival order and repeats do not matter. The shared
+//! A key keeps its newest messages of each class, an answer lasts as long as its target, and a message
+//! goes once another covers it. So arrival order and repeats do not matter, once refusals are retried.
+//! The shared
 //! messages, which nodes reconcile, are a function of those seen, the trust in their keys and the time.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 use std::sync::Arc;
 
 use firemesh_log::{OrderPrefix, SignedMessage};
-use firemesh_sync::Collection;
+use firemesh_sync::Priority;
+use firemesh_sync::records::HeldRecord;
 use firemesh_types::{
     KeyId, MAX_REPORT_LEAD_MS, Message, MessageBody, MessageId, Monotonic, ReceiptState,
     ShownMessage, Trust, UnitId, UnixMs,
 };
 use serde::{Deserialize, Serialize};
 
-use super::quota::{Class, Quota, RateLimiter};
+use super::hidden::HiddenMessages;
+use super::quota::{Account, Class, Quota, RateLimiter};
 use super::retired_keys::{Scope, get_scope, is_lapsed};
 use crate::directory::Directory;
 
-/// For orders, texts and their receipts. One without a time lasts until its quota displaces it.
+/// For orders and texts. One without a time lasts until its signer dates it.
 pub(super) const LIFETIME_MS: UnixMs = 24 * 3_600_000;
+/// A node that was away may hold an earlier version of a corrected order or text for a whole fire.
+const TOMBSTONE_LIFETIME_MS: UnixMs = 30 * LIFETIME_MS;
 /// An older traffic report is neither taken nor passed on.
 const TRAFFIC_LIFETIME_MS: UnixMs = 4000;
 /// While an order lacks at most this many receipts, they travel as records. Unlike a run, a record
 /// reaches an issuer that returns after its unit has stopped.
 const MAX_RECEIPT_RECORD_COUNT: usize = 8;
+/// A key with fewer open emergencies needs no rate for another. Its cancellations bound a flood.
+const FREE_EMERGENCY_COUNT: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct MessageContext<'a> {
@@ -53,14 +59,7 @@ pub enum MessageChange {
     Removed(MessageId),
     /// A safety zone or an escape route has ended with the trust in its key.
     Voided(Message),
-    Shared {
-        bytes: Arc<[u8]>,
-        origin: Origin,
-        collection: Collection,
-        is_transient: bool,
-        is_emergency: bool,
-        time_ms: Option<UnixMs>,
-    },
+    Shared(HeldRecord, Origin),
     Unshared(Arc<[u8]>),
 }
 
@@ -75,24 +74,43 @@ pub(super) struct Entry {
     /// True for this node's receipt of an order, while only its runs carry it.
     pub is_withheld: bool,
     is_shared: bool,
+    /// True if it stays only because the order that it ends is held.
+    is_expired: bool,
+    /// True if it is shared and not shown, so that no earlier version with a later expiry or none returns.
+    pub is_tombstone: bool,
 }
 
-/// The messages that share a quota: the key, the class and any subject.
-type Group = (KeyId, Class, Option<UnitId>);
+/// What a message of a class with one quota for each unit or order is about.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Unit(UnitId),
+    Order(MessageId),
+}
+
+/// The messages that share a quota.
+type Group = (Class, Option<Subject>, KeyId);
 type Rank = (u64, Option<UnixMs>, MessageId);
 
 #[derive(Default)]
 pub struct MessageStore {
     entries: BTreeMap<MessageId, Entry>,
-    groups: BTreeMap<Group, BTreeSet<Rank>>,
+    /// Each is sorted. Most have one rank, for which a tree would take 500 bytes.
+    groups: BTreeMap<Group, Vec<Rank>>,
+    /// The superseded order, and the id of each order that supersedes it.
+    successors: BTreeSet<(MessageId, MessageId)>,
     /// The target, unit and id of each cancellation, supersession, receipt and tally.
     answers: BTreeSet<(MessageId, UnitId, MessageId)>,
     /// Neither shown nor shared. They stay until their expiry, because a TAK client may still show them.
     void_zones: BTreeMap<MessageId, Entry>,
     /// The units with a revoked key. A tally names no key, so only their own receipts count.
     revoked_units: BTreeSet<UnitId>,
+    hidden: HiddenMessages,
+    /// While it is true, what expires is only hidden.
+    pub is_time_doubted: bool,
     rate_limiter: RateLimiter,
     changes: Vec<MessageChange>,
+    /// The node's own messages that a quota has displaced, until the author takes them.
+    displaced_ids: Vec<MessageId>,
 }
 
 impl MessageContext<'_> {
@@ -108,13 +126,21 @@ impl MessageContext<'_> {
         self.directory.get_known_trust(entry.get_message().key) != entry.trust
     }
 
+    fn needs_tombstone(&self, entry: &Entry) -> bool {
+        let age_ms = (self.time_ms.zip(entry.get_message().time_ms))
+            .map_or(0, |(now_ms, time_ms)| now_ms.saturating_sub(time_ms));
+        entry.signed.get_revision() > 0
+            && entry.get_class().has_expiry()
+            && age_ms < TOMBSTONE_LIFETIME_MS
+    }
+
     /// A withdrawn zone ends with the version that its cancellation carries, since other nodes hold no other.
     fn find_expired_target(&self, entry: &Entry) -> Option<MessageId> {
         let target = entry.signed.get_attachment()?.get_message();
         self.is_expired(target).then_some(target.id)
     }
 
-    fn is_expired(&self, message: &Message) -> bool {
+    pub(super) fn is_expired(&self, message: &Message) -> bool {
         let expiry_ms = match &message.body {
             // Without both times its age is unknown, and it may be stale.
             MessageBody::Traffic(_) => {
@@ -158,7 +184,7 @@ impl Entry {
     }
 
     pub fn get_class(&self) -> Class {
-        self.get_group().1
+        Class::from_body(&self.get_message().body)
     }
 
     fn get_group(&self) -> Group {
@@ -195,6 +221,11 @@ impl Entry {
         )
     }
 
+    fn get_successor_index(&self) -> Option<(MessageId, MessageId)> {
+        let message = self.get_message();
+        Some((message.body.get_superseded_order()?, message.id))
+    }
+
     fn get_answer_index(&self) -> Option<(MessageId, UnitId, MessageId)> {
         let message = self.get_message();
         Some((message.body.get_target()?, message.key.unit, message.id))
@@ -215,25 +246,23 @@ impl MessageStore {
         self.release_receipt(signed.get_message().id);
         let entry = create_entry(context, signed, Origin::Mesh);
         self.refresh_competitors(context, &entry);
-        // A cancellation must not carry an emergency past the rate of its key.
-        let new_target = (entry.signed.get_attachment())
-            .filter(|target| !self.entries.contains_key(&target.get_message().id))
-            .map(|target| create_entry(context, target.clone(), Origin::Mesh));
-        entry.is_admissible()
-            && (new_target.iter().chain([&entry])).all(|entry| {
-                let quota = context.get_quota(entry.get_message().key, entry.get_class());
-                !self.is_charged(entry)
-                    || (self.rate_limiter).admit_message(
-                        context.now,
-                        sender,
-                        entry.get_message(),
-                        quota,
-                    )
-            })
-            && self.insert_entry(context, entry)
+        if !entry.is_admissible() {
+            return false;
+        }
+        let charges = self.list_charges(context, &entry.signed);
+        let get_quota = |(key, class): Account| context.get_quota(key, class).to_receiver_quota();
+        let is_admitted = self.is_free_emergency(entry.get_message())
+            || (charges.iter()).all(|&charge @ (account, _)| {
+                (self.rate_limiter).admit_message(context.now, sender, charge, get_quota(account))
+            });
+        let is_inserted = is_admitted && self.insert_entry(context, entry);
+        for (account, _) in charges.into_iter().filter(|_| is_inserted) {
+            (self.rate_limiter).charge_message(context.now, account, get_quota(account));
+        }
+        is_inserted
     }
 
-    /// As `merge_message` without its refusals, for what this node has signed or had taken before.
+    /// As `merge_message` without its refusals and at no rate, for what this node has signed or had taken before.
     pub fn add_message(
         &mut self,
         context: MessageContext,
@@ -258,18 +287,28 @@ impl MessageStore {
     pub fn refresh_messages(&mut self, context: MessageContext) {
         self.rate_limiter.remove_refilled(context.now);
         self.refresh_revoked_units(context);
-        let outdated = self.entries.iter().filter(|(_, entry)| {
-            context.has_changed_trust(entry)
-                || is_lapsed(context, entry)
-                || context.is_expired(entry.get_message())
-        });
-        for id in Vec::from_iter(outdated.map(|(id, _)| *id)) {
-            self.refresh_entry(context, id);
+        let (mut outdated_ids, mut expired_ids) = (Vec::new(), Vec::new());
+        for (id, entry) in &self.entries {
+            if context.has_changed_trust(entry) || is_lapsed(context, entry) {
+                outdated_ids.push(*id);
+            }
+            if context.is_expired(entry.get_message())
+                || entry.is_expired
+                || context.find_expired_target(entry).is_some()
+            {
+                expired_ids.push(*id);
+            }
         }
-        let targets =
-            (self.entries.values()).filter_map(|entry| context.find_expired_target(entry));
-        for id in Vec::from_iter(targets) {
-            self.remove_entry(id);
+        for id in expired_ids {
+            self.expire_entry(context, id);
+        }
+        let mut unexpired = self.hidden.take_unexpired(context, self.is_time_doubted);
+        unexpired.sort_by_key(Entry::get_class);
+        for entry in unexpired {
+            self.add_message(context, entry.signed, entry.origin);
+        }
+        for id in outdated_ids {
+            self.refresh_entry(context, id);
         }
         let expired =
             (self.void_zones).extract_if(.., |_, zone| context.is_expired(zone.get_message()));
@@ -278,6 +317,10 @@ impl MessageStore {
 
     pub fn take_changes(&mut self) -> Vec<MessageChange> {
         std::mem::take(&mut self.changes)
+    }
+
+    pub(super) fn take_displaced_ids(&mut self) -> Vec<MessageId> {
+        std::mem::take(&mut self.displaced_ids)
     }
 
     /// Returns the encodings that nodes reconcile.
@@ -305,15 +348,61 @@ impl MessageStore {
     }
 
     pub(super) fn get_entry(&self, id: MessageId) -> Option<&Entry> {
-        self.entries.get(&id)
+        self.entries.get(&id).filter(|entry| !entry.is_tombstone)
     }
 
     pub(super) fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values()
+        self.entries.values().filter(|entry| !entry.is_tombstone)
     }
 
-    pub(super) fn iter_void_zones(&self) -> impl Iterator<Item = &Entry> {
-        self.void_zones.values()
+    /// Includes those that are not shown.
+    pub(super) fn iter_stored_entries(&self) -> impl Iterator<Item = &Entry> {
+        (self.entries.values().chain(self.void_zones.values())).chain(self.hidden.iter_entries())
+    }
+
+    /// Returns the messages of `key` in a `class` without subjects, oldest first.
+    pub(super) fn iter_group(
+        &self,
+        key: KeyId,
+        class: Class,
+    ) -> impl DoubleEndedIterator<Item = &Entry> {
+        let ranks = self.groups.get(&(class, None, key)).into_iter().flatten();
+        ranks.map(|(_, _, id)| &self.entries[id])
+    }
+
+    pub(super) fn iter_emergencies(&self, key: KeyId) -> impl DoubleEndedIterator<Item = &Message> {
+        (self.iter_group(key, Class::Emergency)).map(Entry::get_message)
+    }
+
+    /// Returns an order under a trusted key that supersedes `order`.
+    pub(super) fn find_successor(&self, order: MessageId) -> Option<MessageId> {
+        let pairs = (self.successors).range((order, MessageId::MIN)..=(order, MessageId::MAX));
+        (pairs.map(|(_, id)| *id)).find(|id| self.get_entry(*id).is_some_and(Entry::is_trusted))
+    }
+
+    /// Returns the lowest serial that beats each competitor of `body`: any key's for a subject, and else those of `key`.
+    pub(super) fn find_next_serial(&self, key: KeyId, body: &MessageBody) -> u64 {
+        let (class, subject) = (Class::from_body(body), get_subject(body));
+        let [first, last] = match subject {
+            Some(_) => [0, u16::MAX].map(|bound| KeyId {
+                unit: UnitId(bound),
+                epoch: bound,
+            }),
+            None => [key; 2],
+        };
+        // Zones rank by their expiry.
+        let rank_count = if body.get_zone().is_some() {
+            usize::MAX
+        } else {
+            1
+        };
+        (self
+            .groups
+            .range((class, subject, first)..=(class, subject, last)))
+        .flat_map(|(_, ranks)| ranks.iter().rev().take(rank_count))
+        .map(|(_, _, id)| self.entries[id].get_message().serial.saturating_add(1))
+        .max()
+        .unwrap_or(0)
     }
 
     /// Returns the cancellations, supersessions, receipts and tallies of `target`: those of `unit`, or else all.
@@ -327,47 +416,29 @@ impl MessageStore {
         (self.answers.range(first..=last)).map(|(_, _, id)| &self.entries[id])
     }
 
-    /// Returns the quota if a further text of `key` would displace one that no command role has received.
-    pub(super) fn find_unreceived_text_count(
-        &self,
+    /// Returns the messages, held or of `batch`, for which the quotas have no room beside `batch`.
+    pub(super) fn list_displaced<'a>(
+        &'a self,
         context: MessageContext,
-        key: KeyId,
-    ) -> Option<usize> {
-        let held_count = context.get_quota(key, Class::Text).held_count;
-        let ranks = (self.groups.get(&(key, Class::Text, None)))
-            .filter(|ranks| ranks.len() >= held_count)?;
-        let mut answers = self.iter_answers(ranks.first()?.2, None);
-        (!answers.any(|answer| context.has_command_role(answer.get_message().key)))
-            .then_some(held_count)
-    }
-
-    /// Returns the quota if the zones of `batch`, which one key has signed, would displace a zone
-    /// that is in effect, or each other.
-    pub(super) fn find_exceeded_zone_quota(
-        &self,
-        context: MessageContext,
-        batch: &[&Message],
-    ) -> Option<usize> {
-        let is_withdrawn = |id| {
-            self.get_cancellation(id).is_some()
-                || (batch.iter()).any(|message| message.body.get_target() == Some(id))
-        };
-        let mut groups = BTreeMap::<Group, BTreeSet<Rank>>::new();
-        for zone in batch.iter().filter(|new| new.body.get_zone().is_some()) {
-            let ranks = (groups.entry(get_group(zone)))
-                .or_insert_with_key(|group| self.groups.get(group).cloned().unwrap_or_default());
-            ranks.insert(get_rank(zone));
+        batch: &[&'a Message],
+    ) -> Vec<&'a Message> {
+        let mut groups = BTreeMap::<Group, Vec<&Message>>::new();
+        for message in batch {
+            groups.entry(get_group(message)).or_default().push(message);
         }
-        groups.into_iter().find_map(|((key, class, _), ranks)| {
-            let held_count = context.get_quota(key, class).held_count;
-            let mut displaced = ranks.iter().rev().skip(held_count);
-            (!displaced.all(|(_, _, id)| is_withdrawn(*id))).then_some(held_count)
-        })
-    }
-
-    pub(super) fn find_newest_emergency(&self, key: KeyId) -> Option<MessageId> {
-        let (_, _, id) = self.groups.get(&(key, Class::Emergency, None))?.last()?;
-        Some(*id)
+        Vec::from_iter(
+            groups
+                .into_iter()
+                .flat_map(|(group @ (class, _, key), mut messages)| {
+                    let ranks = self.groups.get(&group).map_or(&[][..], Vec::as_slice);
+                    let surplus_count = (ranks.len() + messages.len())
+                        .saturating_sub(context.get_quota(key, class).held_count);
+                    let oldest = ranks.iter().take(surplus_count);
+                    messages.extend(oldest.map(|(_, _, id)| self.entries[id].get_message()));
+                    messages.sort_by_key(|message| get_rank(message));
+                    messages.into_iter().take(surplus_count)
+                }),
+        )
     }
 
     pub(super) fn get_cancellation(&self, target: MessageId) -> Option<&Entry> {
@@ -395,28 +466,23 @@ impl MessageStore {
     /// Returns whether the quota of its key is full of newer messages. Those that other nodes do not take
     /// never count against one that they do, or the sets would differ for good.
     pub(super) fn is_outranked(&self, context: MessageContext, signed: &SignedMessage) -> bool {
-        let group @ (key, class, _) = get_group(signed.get_message());
+        let group @ (class, _, key) = get_group(signed.get_message());
         let held_count = context.get_quota(key, class).held_count;
         let Some(ranks) = (self.groups.get(&group)).filter(|ranks| ranks.len() >= held_count)
         else {
             return false;
         };
         let is_shared = get_scope(signed, context.directory.get_known_trust(key)) == Scope::Shared;
-        let rank = Bound::Excluded(get_rank(signed.get_message()));
-        let newer = (ranks.range((rank, Bound::Unbounded)))
-            .filter(|(_, _, id)| !is_shared || self.entries[id].is_admissible());
-        newer.count() >= held_count
+        let rank = get_rank(signed.get_message());
+        let newer = &ranks[ranks.partition_point(|held| *held <= rank)..];
+        let counts = |(_, _, id): &&Rank| !is_shared || self.entries[id].is_admissible();
+        newer.len() >= held_count && newer.iter().filter(counts).count() >= held_count
     }
 
     /// Returns the unit whose tallies count for `order`.
     pub(super) fn get_issuer(&self, order: MessageId) -> Option<UnitId> {
-        let entry = (self.entries.get(&order)).filter(|entry| entry.get_class() == Class::Order)?;
+        let entry = (self.get_entry(order)).filter(|entry| entry.get_class() == Class::Order)?;
         Some(entry.get_message().key.unit)
-    }
-
-    pub(super) fn count_available(&self, context: MessageContext, key: KeyId, class: Class) -> u32 {
-        let quota = context.get_quota(key, class);
-        (self.rate_limiter).count_available(context.now, key, class, quota)
     }
 
     /// Returns how many addressees have not answered as far as `receipt`, or 0 if it is no receipt of an order.
@@ -431,15 +497,125 @@ impl MessageStore {
         0
     }
 
-    /// A message that fills a free position for good costs nothing, because that can happen only once.
-    /// Nor does a stronger cancellation, which can happen once for each key change.
-    fn is_charged(&self, entry: &Entry) -> bool {
-        let group @ (_, class, subject) = entry.get_group();
-        match (entry.signed.get_attachment(), subject) {
-            (Some(target), _) => (self.get_cancellation(target.get_message().id))
-                .is_some_and(|held| held.get_strength() >= entry.get_strength()),
-            (_, Some(_)) => self.groups.contains_key(&group),
-            _ => class != Class::Cancellation,
+    /// Returns the rates that `signed` uses, each with the serial that it has there.
+    ///
+    /// A message that fills a free position costs nothing, because that can happen only once. Nor does a
+    /// stronger cancellation, which can happen once for each key change.
+    pub(super) fn list_charges(
+        &self,
+        context: MessageContext,
+        signed: &SignedMessage,
+    ) -> Vec<(Account, u64)> {
+        let message @ Message {
+            key, body, serial, ..
+        } = signed.get_message();
+        let group @ (class, subject, _) = get_group(message);
+        let mut charges = Vec::new();
+        let is_charged = match (
+            signed.get_attachment().map(SignedMessage::get_message),
+            body,
+        ) {
+            (Some(target), _) => {
+                let held = self.get_cancellation(target.id);
+                match Class::from_body(&target.body) {
+                    Class::Emergency if held.is_none() && target.key.unit == key.unit => {
+                        charges.push(((target.key, class), target.serial))
+                    }
+                    // A cancellation must not carry its target past the rate of that one's key.
+                    target_class if !self.entries.contains_key(&target.id) => {
+                        charges.push(((target.key, target_class), target.serial))
+                    }
+                    _ => {}
+                }
+                held.is_some_and(|held| {
+                    held.get_strength()
+                        >= create_entry(context, signed.clone(), Origin::Mesh).get_strength()
+                })
+            }
+            (_, MessageBody::Receipt { message: id, .. }) => {
+                (self.iter_answers(*id, Some(key.unit))).any(|held| held.get_group() == group)
+            }
+            _ => subject.is_none() || self.groups.contains_key(&group),
+        };
+        charges.extend(is_charged.then_some(((*key, class), *serial)));
+        charges
+    }
+
+    fn is_free_emergency(&self, message: &Message) -> bool {
+        matches!(message.body, MessageBody::Emergency { .. })
+            && (self.iter_emergencies(message.key))
+                .filter(|held| self.get_cancellation(held.id).is_none())
+                .count()
+                < FREE_EMERGENCY_COUNT
+    }
+
+    /// Returns whether `entry` is a receipt or a tally whose target is not held, or not its signer's to answer.
+    fn lacks_target(&self, entry: &Entry) -> bool {
+        let Message { key, body, .. } = entry.get_message();
+        let target = body.get_target().and_then(|id| self.get_entry(id));
+        match (body, target.map(|target| &target.get_message().body)) {
+            (MessageBody::Tally { order, .. }, _) => self.get_issuer(*order) != Some(key.unit),
+            (MessageBody::Receipt { .. }, Some(MessageBody::Order { addressees, .. })) => {
+                !addressees.contains(key.unit)
+            }
+            (MessageBody::Receipt { .. }, Some(MessageBody::Text { .. })) => {
+                !entry.has_command_role
+            }
+            (MessageBody::Receipt { state, .. }, Some(MessageBody::Emergency { .. })) => {
+                *state != ReceiptState::Acknowledged
+            }
+            _ => matches!(body, MessageBody::Receipt { .. }),
+        }
+    }
+
+    /// Returns the held order that `body` supersedes. It would be in force again if `body` expired first.
+    fn find_ended_order(&self, body: &MessageBody) -> Option<&Entry> {
+        let id = match *body {
+            MessageBody::Supersession { order, .. } => order,
+            _ => body.get_superseded_order()?,
+        };
+        (self.get_entry(id)).filter(|entry| entry.get_class() == Class::Order)
+    }
+
+    fn expire_entry(&mut self, context: MessageContext, id: MessageId) {
+        let Some(entry) = self.entries.get(&id) else {
+            return;
+        };
+        let message = entry.get_message();
+        let is_expired =
+            context.is_expired(message) || entry.is_tombstone && context.time_ms.is_none();
+        let has_ended = is_expired && self.find_ended_order(&message.body).is_none();
+        let is_removed = has_ended && !(entry.is_tombstone && context.needs_tombstone(entry));
+        if let Some(id) = context
+            .find_expired_target(entry)
+            .or(is_removed.then_some(id))
+        {
+            self.remove_expired(context, id);
+        } else if let Some(entry) = self.entries.get_mut(&id) {
+            entry.is_expired = is_expired;
+            match std::mem::replace(&mut entry.is_tombstone, has_ended) == has_ended {
+                true => self.update_sharing(id),
+                false => self.publish_entry(id),
+            }
+        }
+    }
+
+    /// A boot without a time calls it for each tombstone of the file.
+    pub(crate) fn remove_expired(&mut self, context: MessageContext, id: MessageId) {
+        let entries = self.remove_entry(id);
+        if let Some(entry) = entries.first() {
+            let (is_expired, is_shared) = (true, false);
+            self.insert_entry(
+                context,
+                Entry {
+                    is_expired,
+                    is_shared,
+                    ..entry.clone()
+                },
+            );
+        }
+        if self.is_time_doubted {
+            self.hidden.add_group(context.now, entries);
         }
     }
 
@@ -468,7 +644,7 @@ impl MessageStore {
         if std::mem::replace(&mut entry.trust, trust) != trust {
             entry.trust_since = context.now;
         }
-        if context.is_expired(entry.get_message()) || entry.is_void() || is_lapsed(context, entry) {
+        if entry.is_void() || is_lapsed(context, entry) {
             let entry = entry.clone();
             self.remove_entry(id);
             self.keep_void_zone(entry);
@@ -483,7 +659,7 @@ impl MessageStore {
 
     /// Returns the message for which the quota of `group` has no room.
     fn find_displaced(&self, context: MessageContext, group: Group) -> Option<MessageId> {
-        let held_count = context.get_quota(group.0, group.1).held_count;
+        let held_count = context.get_quota(group.2, group.0).held_count;
         let surplus = self.groups.get(&group)?.iter().rev().skip(held_count);
         (surplus.map(|(_, _, id)| *id))
             .find(|id| self.is_outranked(context, &self.entries[id].signed))
@@ -498,15 +674,17 @@ impl MessageStore {
         }
     }
 
-    fn insert_entry(&mut self, context: MessageContext, entry: Entry) -> bool {
-        let (group @ (key, class, _), id) = (entry.get_group(), entry.get_message().id);
-        let quota = context.get_quota(key, class);
+    fn insert_entry(&mut self, context: MessageContext, mut entry: Entry) -> bool {
+        entry.is_tombstone =
+            entry.is_expired && self.find_ended_order(&entry.get_message().body).is_none();
+        let (group, id) = (entry.get_group(), entry.get_message().id);
         let is_superseded =
             (self.entries.get(&id)).is_some_and(|held| held.get_version() >= entry.get_version());
         if is_superseded
             || self.is_outranked(context, &entry.signed)
             || entry.is_void()
-            || context.is_expired(entry.get_message())
+            || self.lacks_target(&entry)
+            || entry.is_tombstone && !context.needs_tombstone(&entry)
             || context.find_expired_target(&entry).is_some()
             || self
                 .iter_competitors(&entry)
@@ -520,17 +698,24 @@ impl MessageStore {
                 return false;
             }
         }
-        if self.is_charged(&entry) {
-            (self.rate_limiter).charge_message(context.now, key, class, quota);
+        if entry.is_tombstone {
+            self.remove_entry(id);
         }
         self.take_entry(id);
         // A successor key has signed it again.
         self.void_zones.remove(&id);
         self.answers.extend(entry.get_answer_index());
-        (self.groups.entry(group).or_default()).insert(entry.get_rank());
+        self.successors.extend(entry.get_successor_index());
+        let ranks = (self.groups.entry(group)).or_insert_with(|| Vec::with_capacity(1));
+        ranks.insert(
+            ranks.partition_point(|held| *held < entry.get_rank()),
+            entry.get_rank(),
+        );
         self.entries.insert(id, entry);
         self.publish_entry(id);
         let displaced_ids = self.find_displaced(context, group);
+        (self.displaced_ids)
+            .extend(displaced_ids.filter(|id| self.entries[id].origin == Origin::Own));
         for id in self.list_covered(id).into_iter().chain(displaced_ids) {
             self.remove_entry(id);
         }
@@ -603,66 +788,120 @@ impl MessageStore {
         let entry = &self.entries[&id];
         let target = entry.signed.get_attachment();
         let target_id = target.map(|target| target.get_message().id);
-        self.changes.push(MessageChange::Shown(
-            ShownMessage {
-                message: entry.get_message().clone(),
-                trust: entry.trust,
-            },
-            entry.signed.get_bytes().clone(),
-        ));
-        for id in target_id.into_iter().chain([id]) {
+        if !entry.is_tombstone {
+            self.changes.push(MessageChange::Shown(
+                ShownMessage {
+                    message: entry.get_message().clone(),
+                    trust: entry.trust,
+                },
+                entry.signed.get_bytes().clone(),
+            ));
+        }
+        let answer_ids = Vec::from_iter(
+            self.iter_answers(id, None)
+                .map(|answer| answer.get_message().id),
+        );
+        for id in target_id.into_iter().chain([id]).chain(answer_ids) {
             self.update_sharing(id);
         }
     }
 
-    /// An emergency or zone travels inside its cancellation, while other nodes take that.
+    /// An emergency or zone travels inside its cancellation, while other nodes take that. What they take
+    /// only beside another message is shared only while that one is, or the sets would differ for good.
     fn update_sharing(&mut self, id: MessageId) {
-        let is_carried = (self.iter_answers(id, None))
-            .any(|entry| entry.get_class() == Class::Cancellation && entry.is_admissible());
-        let Some(entry) = self.entries.get_mut(&id) else {
+        let Some(entry) = self.entries.get(&id) else {
             return;
         };
-        let is_shared = !is_carried && !entry.is_withheld && entry.is_admissible();
-        let body = &entry.signed.get_message().body;
-        let bytes = entry.signed.get_bytes().clone();
-        match (
-            std::mem::replace(&mut entry.is_shared, is_shared),
-            is_shared,
-        ) {
-            (false, true) => self.changes.push(MessageChange::Shared {
-                bytes,
-                origin: entry.origin,
-                collection: Class::from_body(body).get_collection(entry.has_command_role),
-                is_transient: body.is_transient(),
-                is_emergency: matches!(body, MessageBody::Emergency { .. }),
-                time_ms: entry.signed.get_message().time_ms,
-            }),
-            (true, false) => self.changes.push(MessageChange::Unshared(bytes)),
-            _ => {}
+        let body = &entry.get_message().body;
+        let is_carried = (self.iter_answers(id, None))
+            .any(|entry| entry.get_class() == Class::Cancellation && entry.is_admissible());
+        let prerequisite = match entry.get_class() {
+            Class::Receipt(_) | Class::Tally => {
+                body.get_target().and_then(|id| self.entries.get(&id))
+            }
+            _ => self.find_ended_order(body).filter(|_| entry.is_expired),
+        };
+        let is_shared = !is_carried
+            && !entry.is_withheld
+            && entry.is_admissible()
+            && prerequisite.is_none_or(|other| {
+                other.is_admissible() && (other.is_shared || !other.is_expired)
+            });
+        if is_shared != entry.is_shared {
+            self.changes.push(match is_shared {
+                true => MessageChange::Shared(self.build_record(entry), entry.origin),
+                false => MessageChange::Unshared(entry.signed.get_bytes().clone()),
+            });
+            (self.entries.entry(id)).and_modify(|entry| entry.is_shared = is_shared);
         }
     }
 
-    /// An emergency takes its cancellation with it. Its key's newer ones keep it from coming back.
-    fn remove_entry(&mut self, id: MessageId) {
-        let cancellation_id = self
-            .get_cancellation(id)
-            .map(|entry| entry.get_message().id);
-        for id in [id].into_iter().chain(cancellation_id) {
-            if (self.take_entry(id)).is_some_and(|entry| !entry.get_message().body.is_transient()) {
+    fn build_record(&self, entry: &Entry) -> HeldRecord {
+        let Message { body, time_ms, .. } = entry.get_message();
+        let target =
+            (body.get_target().and_then(|id| self.entries.get(&id))).map(Entry::get_message);
+        let target_body = target.map(|target| &target.body);
+        let is_open = || target.is_some_and(|target| self.get_cancellation(target.id).is_none());
+        let priority = match (body, target_body) {
+            (MessageBody::Emergency { .. }, _) => Priority::Emergency,
+            (MessageBody::Supersession { .. }, _) => Priority::Instruction,
+            (MessageBody::Receipt { .. }, Some(MessageBody::Emergency { .. })) if is_open() => {
+                Priority::Instruction
+            }
+            (MessageBody::Zone(_) | MessageBody::Duty { .. }, _) => Priority::Warning,
+            (_, Some(MessageBody::Zone(zone))) if !zone.kind.is_hazard() => Priority::Warning,
+            (MessageBody::Cancellation { .. }, _) => Priority::Cancellation,
+            (MessageBody::Receipt { .. } | MessageBody::Tally { .. }, _) => Priority::Receipt,
+            _ if entry.is_tombstone => Priority::Cancellation,
+            _ => Priority::Information,
+        };
+        let is_for_text = matches!(target_body, Some(MessageBody::Text { .. }));
+        let collection = (entry.get_class()).get_collection(entry.has_command_role, is_for_text);
+        HeldRecord {
+            // One copy serves the store and the set.
+            bytes: entry.signed.get_bytes().clone(),
+            is_transient: body.is_transient(),
+            is_preemptive: priority == Priority::Emergency,
+            time_ms: *time_ms,
+            priority,
+            addressees: match body {
+                MessageBody::Order { addressees, .. } => Some(Arc::new(addressees.clone())),
+                _ => None,
+            },
+            ..HeldRecord::new(collection, entry.signed.get_bytes())
+        }
+    }
+
+    /// Returns it, and then the answers that it takes with it. Its key's newer messages or its expiry
+    /// keep it from coming back without them.
+    fn remove_entry(&mut self, id: MessageId) -> Vec<Entry> {
+        let answers =
+            (self.iter_answers(id, None)).filter(|answer| answer.get_class().is_bound_to_target());
+        let ids = Vec::from_iter(
+            [id].into_iter()
+                .chain(answers.map(|answer| answer.get_message().id)),
+        );
+        Vec::from_iter(ids.into_iter().filter_map(|id| {
+            let entry = self.take_entry(id)?;
+            if !entry.get_message().body.is_transient() && !entry.is_tombstone {
                 self.changes.push(MessageChange::Removed(id));
             }
-        }
+            Some(entry)
+        }))
     }
 
     fn take_entry(&mut self, id: MessageId) -> Option<Entry> {
         let entry = self.entries.remove(&id)?;
         let ranks = self.groups.get_mut(&entry.get_group())?;
-        ranks.remove(&entry.get_rank());
+        ranks.remove(ranks.binary_search(&entry.get_rank()).ok()?);
         if ranks.is_empty() {
             self.groups.remove(&entry.get_group());
         }
         if let Some(index) = entry.get_answer_index() {
             self.answers.remove(&index);
+        }
+        if let Some(index) = entry.get_successor_index() {
+            self.successors.remove(&index);
         }
         if entry.is_shared {
             let bytes = entry.signed.get_bytes().clone();
@@ -673,7 +912,14 @@ impl MessageStore {
 }
 
 fn get_group(Message { key, body, .. }: &Message) -> Group {
-    (*key, Class::from_body(body), body.get_subject())
+    (Class::from_body(body), get_subject(body), *key)
+}
+
+fn get_subject(body: &MessageBody) -> Option<Subject> {
+    match *body {
+        MessageBody::Tally { order, .. } => Some(Subject::Order(order)),
+        _ => body.get_subject().map(Subject::Unit),
+    }
 }
 
 /// A zone ranks by its expiry. So one that was displaced with its cancellation has expired before
@@ -692,10 +938,12 @@ fn create_entry(context: MessageContext, signed: SignedMessage, origin: Origin) 
     Entry {
         trust: context.directory.get_known_trust(key),
         has_command_role: context.has_command_role(key),
+        is_expired: context.is_expired(signed.get_message()),
         signed,
         origin,
         trust_since: context.now,
         is_withheld: false,
         is_shared: false,
+        is_tombstone: false,
     }
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use firemesh_clock::{AgeStep, Clock, TimeSource};
 use firemesh_log::{Identity, MessageError, RunReceipt, SignedMessage};
-use firemesh_sync::records::{HeldRecord, compute_record_id};
-use firemesh_types::{FeedEvent, MessageBody, MessageId, Monotonic, UnitId, UnixMs};
+use firemesh_sync::records::compute_record_id;
+use firemesh_types::{FeedEvent, KeyId, MessageBody, MessageId, Monotonic, UnitId, UnixMs};
 
 use crate::directory::Directory;
 use crate::messages::{
@@ -17,6 +17,8 @@ use crate::{Output, RecordError, Replica, StateFile};
 
 /// How often held messages are checked for expiry and for a change of trust in their keys.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// A system clock that differs from the node's time by this much contradicts it.
+const MAX_WALL_CLOCK_ERROR_MS: u64 = 60_000;
 
 pub(super) struct Messages {
     store: MessageStore,
@@ -24,6 +26,8 @@ pub(super) struct Messages {
     provisional: ProvisionalMessages,
     file: MessageFile,
     next_refresh: Monotonic,
+    /// The node's key at the last refresh, if that was trusted.
+    trusted_key: Option<KeyId>,
 }
 
 impl Messages {
@@ -34,6 +38,7 @@ impl Messages {
             provisional: ProvisionalMessages::default(),
             file: MessageFile::default(),
             next_refresh: Monotonic::default(),
+            trusted_key: None,
         }
     }
 
@@ -72,7 +77,7 @@ impl Messages {
 }
 
 impl Replica {
-    /// Signs what the user asks for. The next poll stores [`StateFile::Messages`], unless all is transient.
+    /// Signs what the user asks for. A poll soon stores [`StateFile::Messages`], unless all is transient.
     pub fn send_messages(
         &mut self,
         now: Monotonic,
@@ -129,11 +134,18 @@ impl Replica {
         let context = get_signatory(&self.identity, &self.directory, &self.clock, now).context;
         let resolve = |key| self.directory.get_certificate(key);
         for (origin, bytes) in decode_messages(file) {
-            if let Ok(id) = bytes.try_into() {
-                self.messages
-                    .provisional
-                    .add_message(&self.messages.store, MessageId(id));
+            if let Ok(id) = bytes.try_into().map(MessageId) {
+                let Messages {
+                    store, provisional, ..
+                } = &mut self.messages;
+                match origin {
+                    Origin::Own => provisional.add_message(store, id),
+                    Origin::Mesh => store.remove_expired(context, id),
+                }
             } else if let Ok(signed) = SignedMessage::verify(bytes, &resolve) {
+                // The device may have been another unit's.
+                let is_own = signed.get_message().key.unit == self.get_own_key().unit;
+                let origin = if is_own { origin } else { Origin::Mesh };
                 self.messages.store.load_message(context, signed, origin);
             }
         }
@@ -149,24 +161,36 @@ impl Replica {
             provisional,
             file,
             next_refresh,
+            trusted_key,
         } = &mut self.messages;
         if now >= *next_refresh {
             *next_refresh = now + REFRESH_INTERVAL;
+            provisional.date_messages(store, author, signatory);
             if let Some(evidence) = get_time_evidence(&self.clock, now)
                 && provisional.correct_dates(store, author, signatory, evidence)
             {
                 file.schedule_store(now, false);
             }
+            store.is_time_doubted = self.clock.find_neighbour_lead_ms(now) != Some(0)
+                && (signatory.context.time_ms).is_some_and(|time_ms| {
+                    time_ms.abs_diff(signatory.wall_clock_ms) >= MAX_WALL_CLOCK_ERROR_MS
+                });
             store.refresh_messages(signatory.context);
             author.repeat_retired(store, signatory);
+            let key = signatory.is_trusted().then(|| signatory.get_key());
+            if std::mem::replace(trusted_key, key) != key
+                && author.observe_held_messages(store, signatory, file.get_next_number())
+            {
+                file.schedule_store(now, true);
+            }
         }
         author.poll(store, signatory, file.get_durable_number());
         self.publish_messages(now, outputs);
         if self.messages.file.take_due_store(now) {
-            outputs.push(Output::Store {
-                file: StateFile::Messages,
-                bytes: encode_messages(&self.messages.store, &self.messages.provisional),
-            });
+            let bytes = encode_messages(&self.messages.store, &self.messages.provisional);
+            self.messages.file.observe_store(now, bytes.len());
+            let file = StateFile::Messages;
+            outputs.push(Output::Store { file, bytes });
         }
     }
 
@@ -208,22 +232,11 @@ impl Replica {
                 MessageChange::Voided(message) => {
                     outputs.push(Output::Feed(FeedEvent::ZoneVoided(Box::new(message))));
                 }
-                MessageChange::Shared {
-                    bytes,
-                    origin,
-                    collection,
-                    is_transient,
-                    is_emergency,
-                    time_ms,
-                } => {
-                    let record = HeldRecord {
-                        is_transient,
-                        is_preemptive: is_emergency,
-                        time_ms,
-                        ..HeldRecord::new(collection, &bytes)
-                    };
+                MessageChange::Shared(record, origin) => {
                     if origin == Origin::Own {
-                        self.spread.unconfirmed_ids.insert(record.id, collection);
+                        self.spread
+                            .unconfirmed_ids
+                            .insert(record.id, record.collection);
                     }
                     self.records.insert(&record, None);
                     self.spread.new_records.push(record);

@@ -201,8 +201,8 @@ fn node_refuses_what_its_key_may_not_say_and_what_is_no_text() {
     let pointer = "/emergencies/0/signed_by/callsign";
     wait_for_value(&charlie, "/v1/messages", pointer, json!("Charlie"));
     fleet.set_connected(&charlie, false);
-    (0..4).for_each(|_| _ = run_command(&fleet, "text Again", &charlie));
-    assert_refused(&fleet, "text Again", &charlie, "command has not received");
+    (0..12).for_each(|_| _ = run_command(&fleet, "text Again", &charlie));
+    assert_refused(&fleet, "text Again", &charlie, "429 Too Many Requests");
 }
 
 #[test]

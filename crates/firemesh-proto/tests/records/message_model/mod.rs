@@ -40,6 +40,8 @@ const GATEWAY_INDEXES: [usize; 2] = [0, 3];
 /// The radio net of each node. The hub has none.
 const PARTITIONS: [u8; NODE_COUNT] = [0, 1, 0, 1, 1, 2];
 const STEP_COUNT: usize = 100;
+/// The node confirms a request only once the file is stored.
+const STORE_TIMEOUT_MS: UnixMs = 50;
 const CONVERGENCE_TIMEOUT_S: u64 = 120;
 
 struct Model {
@@ -78,7 +80,10 @@ impl Model {
     fn run_random_step(&mut self) {
         let index = self.rng.random_range(0..NODE_COUNT);
         match self.rng.random_range(0..100) {
-            0..60 => self.send_burst(index),
+            0..60 => {
+                self.send_burst(index);
+                self.run_for_ms(STORE_TIMEOUT_MS);
+            }
             60..70 => self.is_isolated[index] = true,
             70..78 => self.is_isolated = [false; NODE_COUNT],
             78..86 => self.restart_nodes(index..index + 1, 0),
@@ -115,7 +120,7 @@ impl Model {
             else {
                 return;
             };
-            self.oracle.observe_answers(&self.boards[index]);
+            self.oracle.observe_endings(&self.boards[index]);
             let reply = self.mesh.send_message(index, body.clone());
             self.run_for_ms(5);
             match (reply, &body) {
@@ -125,6 +130,9 @@ impl Model {
                 (Err(MessageRefusal::RetiredKey | MessageRefusal::UnknownMessage(_)), _)
                     if self.has_key_changes =>
                 {
+                    return;
+                }
+                (Err(MessageRefusal::TooFrequent { .. }), MessageBody::Cancellation { .. }) => {
                     return;
                 }
                 (
@@ -232,7 +240,6 @@ impl Model {
             }
         }
         check_receipts(&self.boards[0])?;
-        self.oracle.observe_answers(&self.boards[0]);
         (self.oracle).check_boards(&self.boards, self.mesh.get_unix_ms(), true)
     }
 }
@@ -263,7 +270,6 @@ fn run_seed(seed: u64, has_key_changes: bool) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "these seeds fail")]
 fn no_confirmed_message_is_lost_and_nothing_ended_returns() {
     let seeds = std::env::var("FIREMESH_MODEL_SEEDS").map_or(0..16, |text| {
         let (start, end) = text

@@ -1,6 +1,7 @@
 //! What the users were promised, and whether the boards keep it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 
 use firemesh_types::{Message, MessageBody, MessageId, ReceiptState, UnitId, UnixMs};
 
@@ -21,8 +22,8 @@ pub struct Oracle {
     /// Every message that a confirmed fact is about, with its expiry.
     targets: BTreeMap<MessageId, (Message, UnixMs)>,
     confirmations: BTreeMap<(MessageId, Fact), Confirmation>,
-    /// The texts that command has been seen to receive.
-    answered_ids: Vec<MessageId>,
+    /// The texts that command has received, and the emergencies that a later open one repeats.
+    ended_ids: BTreeSet<MessageId>,
 }
 
 impl Oracle {
@@ -36,6 +37,19 @@ impl Oracle {
         now_ms: UnixMs,
     ) {
         let unit = UnitId(node_index as u16);
+        // The known limit: a signer cannot spare a message that it has lost with its disk and not got back.
+        let unknown = self.targets.values().filter(|(old, _)| {
+            old.key.unit == unit
+                && discriminant(&old.body) == discriminant(body)
+                && !board.has_fact(old.id, Fact::Shown)
+                && self
+                    .confirmations
+                    .get(&(old.id, Fact::Shown))
+                    .is_some_and(|confirmation| !confirmation.is_on_disk)
+                && !matches!(body, MessageBody::Order { .. })
+        });
+        self.ended_ids
+            .extend(Vec::from_iter(unknown.map(|(old, _)| old.id)));
         let facts = match *body {
             MessageBody::Cancellation { target, .. } => vec![(target, Fact::Cancelled)],
             MessageBody::Receipt { message, state } => vec![(message, Fact::Answered(unit, state))],
@@ -92,6 +106,7 @@ impl Oracle {
         now_ms: UnixMs,
         is_converged: bool,
     ) -> Result<(), String> {
+        boards.iter().for_each(|board| self.observe_endings(board));
         (self.targets).retain(|_, (_, expiry_ms)| now_ms + EXPIRY_MARGIN_MS < *expiry_ms);
         (self.confirmations).retain(|(id, _), _| self.targets.contains_key(id));
         for ((id, fact), confirmation) in &self.confirmations {
@@ -104,8 +119,8 @@ impl Oracle {
                 let is_kept = board.has_fact(*id, *fact)
                     || !board.has_fact(*id, Fact::Shown)
                         && (*fact != Fact::Shown
-                            || has_ended(boards, target)
-                            || self.was_ended(*id));
+                            || self.was_ended(*id)
+                            || is_replaced(board, target));
                 if !is_kept {
                     return Err(format!("node {index} lacks {fact:?} of {target:?}"));
                 }
@@ -114,20 +129,27 @@ impl Oracle {
         Ok(())
     }
 
-    /// Records the messages that have ended without a user's request, before any quota displaces them.
-    pub fn observe_answers(&mut self, board: &Board) {
+    /// Records the messages that have ended without a request of their own, before a quota displaces them.
+    pub fn observe_endings(&mut self, board: &Board) {
+        let open_emergencies = Vec::from_iter(board.messages.values().filter(|held| {
+            matches!(held.body, MessageBody::Emergency { .. })
+                && !board.has_fact(held.id, Fact::Cancelled)
+        }));
         for (id, (target, _)) in &self.targets {
-            if matches!(target.body, MessageBody::Text { .. })
-                && is_received_by_command(board, target)
-                && !self.answered_ids.contains(id)
-            {
-                self.answered_ids.push(*id);
-            }
+            let is_ended = match target.body {
+                MessageBody::Text { .. } => is_received_by_command(board, target),
+                MessageBody::Emergency { .. } => open_emergencies.iter().any(|open| {
+                    (open.key.unit, &open.body) == (target.key.unit, &target.body)
+                        && open.serial > target.serial
+                }),
+                _ => false,
+            };
+            self.ended_ids.extend(is_ended.then_some(id));
         }
     }
 
     fn was_ended(&self, id: MessageId) -> bool {
-        self.answered_ids.contains(&id)
+        self.ended_ids.contains(&id)
             || [Fact::Cancelled, Fact::Superseded]
                 .iter()
                 .any(|fact| self.confirmations.contains_key(&(id, *fact)))
@@ -149,25 +171,14 @@ pub fn check_receipts(board: &Board) -> Result<(), String> {
     })
 }
 
-/// Returns whether a later message of the same key has replaced `target`.
-fn has_ended(boards: &[Board], target: &Message) -> bool {
-    let is_replacement = |other: &Message| {
-        other.key.unit == target.key.unit
-            && match (&target.body, &other.body) {
-                (
-                    MessageBody::Duty { unit, .. },
-                    MessageBody::Duty {
-                        unit: other_unit, ..
-                    },
-                ) => unit == other_unit && other.serial >= target.serial,
-                // A repeated press says all that the earlier one said.
-                (MessageBody::Emergency { .. }, _) => {
-                    other.body == target.body && other.serial > target.serial
-                }
-                _ => false,
-            }
-    };
-    (boards.iter()).any(|board| (board.messages.values()).any(is_replacement))
+/// Returns whether `target` is a duty state that its signer has replaced.
+fn is_replaced(board: &Board, target: &Message) -> bool {
+    target.body.get_subject().is_some()
+        && board.messages.values().any(|other| {
+            (other.key.unit, other.body.get_subject())
+                == (target.key.unit, target.body.get_subject())
+                && other.serial >= target.serial
+        })
 }
 
 fn is_received_by_command(board: &Board, text: &Message) -> bool {

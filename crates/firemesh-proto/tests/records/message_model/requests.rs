@@ -24,6 +24,8 @@ pub enum RequestKind {
     Zone,
 }
 
+/// A key holds 16 open emergencies with different texts at most.
+const EMERGENCY_TEXT_COUNT: u32 = 10;
 const BEACON_TEXT: &str = "Beacon";
 
 impl RequestKind {
@@ -60,7 +62,7 @@ impl RequestKind {
         Some(match self {
             Self::Emergency => MessageBody::Emergency {
                 text: if rng.random_bool(0.1) {
-                    text
+                    format!("Danger {}", rng.random_range(0..EMERGENCY_TEXT_COUNT))
                 } else {
                     String::new()
                 },
