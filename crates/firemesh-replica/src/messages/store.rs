@@ -5,16 +5,19 @@
 //! The shared
 //! messages, which nodes reconcile, are a function of those seen, the trust in their keys and the time.
 
+mod answers;
+mod expiry;
+mod limits;
+mod sharing;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use firemesh_log::{OrderPrefix, SignedMessage};
-use firemesh_sync::Priority;
 use firemesh_sync::records::HeldRecord;
 use firemesh_types::{
-    KeyId, MAX_REPORT_LEAD_MS, Message, MessageBody, MessageId, Monotonic, ReceiptState,
-    ShownMessage, Trust, UnitId, UnixMs,
+    KeyId, Message, MessageBody, MessageId, Monotonic, ShownMessage, Trust, UnitId, UnixMs,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,15 +28,9 @@ use crate::directory::Directory;
 
 /// For orders and texts. One without a time lasts until its signer dates it.
 pub(super) const LIFETIME_MS: UnixMs = 24 * 3_600_000;
-/// A node that was away may hold an earlier version of a corrected order or text for a whole fire.
-const TOMBSTONE_LIFETIME_MS: UnixMs = 30 * LIFETIME_MS;
-/// An older traffic report is neither taken nor passed on.
-const TRAFFIC_LIFETIME_MS: UnixMs = 4000;
 /// While an order lacks at most this many receipts, they travel as records. Unlike a run, a record
 /// reaches an issuer that returns after its unit has stopped.
 const MAX_RECEIPT_RECORD_COUNT: usize = 8;
-/// A key with fewer open emergencies needs no rate for another. Its cancellations bound a flood.
-const FREE_EMERGENCY_COUNT: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct MessageContext<'a> {
@@ -124,37 +121,6 @@ impl MessageContext<'_> {
 
     fn has_changed_trust(&self, entry: &Entry) -> bool {
         self.directory.get_known_trust(entry.get_message().key) != entry.trust
-    }
-
-    fn needs_tombstone(&self, entry: &Entry) -> bool {
-        let age_ms = (self.time_ms.zip(entry.get_message().time_ms))
-            .map_or(0, |(now_ms, time_ms)| now_ms.saturating_sub(time_ms));
-        entry.signed.get_revision() > 0
-            && entry.get_class().has_expiry()
-            && age_ms < TOMBSTONE_LIFETIME_MS
-    }
-
-    /// A withdrawn zone ends with the version that its cancellation carries, since other nodes hold no other.
-    fn find_expired_target(&self, entry: &Entry) -> Option<MessageId> {
-        let target = entry.signed.get_attachment()?.get_message();
-        self.is_expired(target).then_some(target.id)
-    }
-
-    pub(super) fn is_expired(&self, message: &Message) -> bool {
-        let expiry_ms = match &message.body {
-            // Without both times its age is unknown, and it may be stale.
-            MessageBody::Traffic(_) => {
-                return (self.time_ms.zip(message.time_ms)).is_none_or(|(now_ms, time_ms)| {
-                    !(-MAX_REPORT_LEAD_MS..TRAFFIC_LIFETIME_MS)
-                        .contains(&now_ms.saturating_sub(time_ms))
-                });
-            }
-            MessageBody::Zone(zone) => Some(zone.expiry_ms),
-            body => (message.time_ms)
-                .filter(|_| Class::from_body(body).has_expiry())
-                .map(|time_ms| time_ms.saturating_add(LIFETIME_MS)),
-        };
-        (self.time_ms.zip(expiry_ms)).is_some_and(|(now_ms, expiry_ms)| now_ms >= expiry_ms)
     }
 }
 
@@ -339,14 +305,6 @@ impl MessageStore {
         ids.find(|id| self.get_issuer(*id) == Some(issuer))
     }
 
-    /// Shares the message with `id` if it is a withheld receipt.
-    pub(super) fn release_receipt(&mut self, id: MessageId) {
-        if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.is_withheld) {
-            entry.is_withheld = false;
-            self.update_sharing(id);
-        }
-    }
-
     pub(super) fn get_entry(&self, id: MessageId) -> Option<&Entry> {
         self.entries.get(&id).filter(|entry| !entry.is_tombstone)
     }
@@ -405,218 +363,10 @@ impl MessageStore {
         .unwrap_or(0)
     }
 
-    /// Returns the cancellations, supersessions, receipts and tallies of `target`: those of `unit`, or else all.
-    pub(super) fn iter_answers(
-        &self,
-        target: MessageId,
-        unit: Option<UnitId>,
-    ) -> impl Iterator<Item = &Entry> {
-        let first = (target, unit.unwrap_or(UnitId(0)), MessageId::MIN);
-        let last = (target, unit.unwrap_or(UnitId(u16::MAX)), MessageId::MAX);
-        (self.answers.range(first..=last)).map(|(_, _, id)| &self.entries[id])
-    }
-
-    /// Returns the messages, held or of `batch`, for which the quotas have no room beside `batch`.
-    pub(super) fn list_displaced<'a>(
-        &'a self,
-        context: MessageContext,
-        batch: &[&'a Message],
-    ) -> Vec<&'a Message> {
-        let mut groups = BTreeMap::<Group, Vec<&Message>>::new();
-        for message in batch {
-            groups.entry(get_group(message)).or_default().push(message);
-        }
-        Vec::from_iter(
-            groups
-                .into_iter()
-                .flat_map(|(group @ (class, _, key), mut messages)| {
-                    let ranks = self.groups.get(&group).map_or(&[][..], Vec::as_slice);
-                    let surplus_count = (ranks.len() + messages.len())
-                        .saturating_sub(context.get_quota(key, class).held_count);
-                    let oldest = ranks.iter().take(surplus_count);
-                    messages.extend(oldest.map(|(_, _, id)| self.entries[id].get_message()));
-                    messages.sort_by_key(|message| get_rank(message));
-                    messages.into_iter().take(surplus_count)
-                }),
-        )
-    }
-
-    pub(super) fn get_cancellation(&self, target: MessageId) -> Option<&Entry> {
-        (self.iter_answers(target, None)).find(|entry| entry.signed.get_attachment().is_some())
-    }
-
-    /// Returns how far `unit` has answered `target`, by its own receipt or by the issuer's tally.
-    pub(super) fn find_receipt_state(
-        &self,
-        target: MessageId,
-        unit: UnitId,
-    ) -> Option<ReceiptState> {
-        let answers = self.iter_answers(target, Some(unit));
-        let receipts = answers.filter_map(|entry| match entry.get_message().body {
-            MessageBody::Receipt { state, .. } if entry.trust != Trust::Revoked => Some(state),
-            _ => None,
-        });
-        let issuer = (self.get_issuer(target)).filter(|_| !self.revoked_units.contains(&unit));
-        let tallies = (issuer.into_iter())
-            .flat_map(|issuer| self.iter_answers(target, Some(issuer)))
-            .filter_map(|tally| tally.get_message().body.get_tallied_state(unit));
-        receipts.chain(tallies).max()
-    }
-
-    /// Returns whether the quota of its key is full of newer messages. Those that other nodes do not take
-    /// never count against one that they do, or the sets would differ for good.
-    pub(super) fn is_outranked(&self, context: MessageContext, signed: &SignedMessage) -> bool {
-        let group @ (class, _, key) = get_group(signed.get_message());
-        let held_count = context.get_quota(key, class).held_count;
-        let Some(ranks) = (self.groups.get(&group)).filter(|ranks| ranks.len() >= held_count)
-        else {
-            return false;
-        };
-        let is_shared = get_scope(signed, context.directory.get_known_trust(key)) == Scope::Shared;
-        let rank = get_rank(signed.get_message());
-        let newer = &ranks[ranks.partition_point(|held| *held <= rank)..];
-        let counts = |(_, _, id): &&Rank| !is_shared || self.entries[id].is_admissible();
-        newer.len() >= held_count && newer.iter().filter(counts).count() >= held_count
-    }
-
     /// Returns the unit whose tallies count for `order`.
     pub(super) fn get_issuer(&self, order: MessageId) -> Option<UnitId> {
         let entry = (self.get_entry(order)).filter(|entry| entry.get_class() == Class::Order)?;
         Some(entry.get_message().key.unit)
-    }
-
-    /// Returns how many addressees have not answered as far as `receipt`, or 0 if it is no receipt of an order.
-    fn count_missing_receipts(&self, receipt: &MessageBody) -> usize {
-        if let MessageBody::Receipt { message: id, state } = *receipt
-            && let Some(order) = self.get_entry(id)
-            && let MessageBody::Order { addressees, .. } = &order.get_message().body
-        {
-            let is_missing = |unit: &UnitId| self.find_receipt_state(id, *unit) < Some(state);
-            return addressees.iter().filter(is_missing).count();
-        }
-        0
-    }
-
-    /// Returns the rates that `signed` uses, each with the serial that it has there.
-    ///
-    /// A message that fills a free position costs nothing, because that can happen only once. Nor does a
-    /// stronger cancellation, which can happen once for each key change.
-    pub(super) fn list_charges(
-        &self,
-        context: MessageContext,
-        signed: &SignedMessage,
-    ) -> Vec<(Account, u64)> {
-        let message @ Message {
-            key, body, serial, ..
-        } = signed.get_message();
-        let group @ (class, subject, _) = get_group(message);
-        let mut charges = Vec::new();
-        let is_charged = match (
-            signed.get_attachment().map(SignedMessage::get_message),
-            body,
-        ) {
-            (Some(target), _) => {
-                let held = self.get_cancellation(target.id);
-                match Class::from_body(&target.body) {
-                    Class::Emergency if held.is_none() && target.key.unit == key.unit => {
-                        charges.push(((target.key, class), target.serial))
-                    }
-                    // A cancellation must not carry its target past the rate of that one's key.
-                    target_class if !self.entries.contains_key(&target.id) => {
-                        charges.push(((target.key, target_class), target.serial))
-                    }
-                    _ => {}
-                }
-                held.is_some_and(|held| {
-                    held.get_strength()
-                        >= create_entry(context, signed.clone(), Origin::Mesh).get_strength()
-                })
-            }
-            (_, MessageBody::Receipt { message: id, .. }) => {
-                (self.iter_answers(*id, Some(key.unit))).any(|held| held.get_group() == group)
-            }
-            _ => subject.is_none() || self.groups.contains_key(&group),
-        };
-        charges.extend(is_charged.then_some(((*key, class), *serial)));
-        charges
-    }
-
-    fn is_free_emergency(&self, message: &Message) -> bool {
-        matches!(message.body, MessageBody::Emergency { .. })
-            && (self.iter_emergencies(message.key))
-                .filter(|held| self.get_cancellation(held.id).is_none())
-                .count()
-                < FREE_EMERGENCY_COUNT
-    }
-
-    /// Returns whether `entry` is a receipt or a tally whose target is not held, or not its signer's to answer.
-    fn lacks_target(&self, entry: &Entry) -> bool {
-        let Message { key, body, .. } = entry.get_message();
-        let target = body.get_target().and_then(|id| self.get_entry(id));
-        match (body, target.map(|target| &target.get_message().body)) {
-            (MessageBody::Tally { order, .. }, _) => self.get_issuer(*order) != Some(key.unit),
-            (MessageBody::Receipt { .. }, Some(MessageBody::Order { addressees, .. })) => {
-                !addressees.contains(key.unit)
-            }
-            (MessageBody::Receipt { .. }, Some(MessageBody::Text { .. })) => {
-                !entry.has_command_role
-            }
-            (MessageBody::Receipt { state, .. }, Some(MessageBody::Emergency { .. })) => {
-                *state != ReceiptState::Acknowledged
-            }
-            _ => matches!(body, MessageBody::Receipt { .. }),
-        }
-    }
-
-    /// Returns the held order that `body` supersedes. It would be in force again if `body` expired first.
-    fn find_ended_order(&self, body: &MessageBody) -> Option<&Entry> {
-        let id = match *body {
-            MessageBody::Supersession { order, .. } => order,
-            _ => body.get_superseded_order()?,
-        };
-        (self.get_entry(id)).filter(|entry| entry.get_class() == Class::Order)
-    }
-
-    fn expire_entry(&mut self, context: MessageContext, id: MessageId) {
-        let Some(entry) = self.entries.get(&id) else {
-            return;
-        };
-        let message = entry.get_message();
-        let is_expired =
-            context.is_expired(message) || entry.is_tombstone && context.time_ms.is_none();
-        let has_ended = is_expired && self.find_ended_order(&message.body).is_none();
-        let is_removed = has_ended && !(entry.is_tombstone && context.needs_tombstone(entry));
-        if let Some(id) = context
-            .find_expired_target(entry)
-            .or(is_removed.then_some(id))
-        {
-            self.remove_expired(context, id);
-        } else if let Some(entry) = self.entries.get_mut(&id) {
-            entry.is_expired = is_expired;
-            match std::mem::replace(&mut entry.is_tombstone, has_ended) == has_ended {
-                true => self.update_sharing(id),
-                false => self.publish_entry(id),
-            }
-        }
-    }
-
-    /// A boot without a time calls it for each tombstone of the file.
-    pub(crate) fn remove_expired(&mut self, context: MessageContext, id: MessageId) {
-        let entries = self.remove_entry(id);
-        if let Some(entry) = entries.first() {
-            let (is_expired, is_shared) = (true, false);
-            self.insert_entry(
-                context,
-                Entry {
-                    is_expired,
-                    is_shared,
-                    ..entry.clone()
-                },
-            );
-        }
-        if self.is_time_doubted {
-            self.hidden.add_group(context.now, entries);
-        }
     }
 
     fn refresh_revoked_units(&mut self, context: MessageContext) {
@@ -655,14 +405,6 @@ impl MessageStore {
                 self.remove_entry(displaced_id);
             }
         }
-    }
-
-    /// Returns the message for which the quota of `group` has no room.
-    fn find_displaced(&self, context: MessageContext, group: Group) -> Option<MessageId> {
-        let held_count = context.get_quota(group.2, group.0).held_count;
-        let surplus = self.groups.get(&group)?.iter().rev().skip(held_count);
-        (surplus.map(|(_, _, id)| *id))
-            .find(|id| self.is_outranked(context, &self.entries[id].signed))
     }
 
     /// Ignores any other entry.
@@ -720,156 +462,6 @@ impl MessageStore {
             self.remove_entry(id);
         }
         true
-    }
-
-    /// Returns the held answers that may cover `entry`.
-    fn iter_competitors(&self, entry: &Entry) -> impl Iterator<Item = &Entry> {
-        let Message { key, body, .. } = entry.get_message();
-        let target = body.get_target();
-        let issuer = target.and_then(|id| self.get_issuer(id));
-        let units = match body {
-            MessageBody::Cancellation { .. } | MessageBody::Supersession { .. } => vec![None],
-            _ => vec![Some(key.unit), issuer.or(Some(key.unit))],
-        };
-        (units.into_iter()).flat_map(move |unit| {
-            target
-                .into_iter()
-                .flat_map(move |id| self.iter_answers(id, unit))
-        })
-    }
-
-    /// Returns the answers that have become redundant through the message with `id`.
-    fn list_covered(&self, id: MessageId) -> Vec<MessageId> {
-        let Message { key, body, .. } = self.entries[&id].get_message();
-        let unit = matches!(body, MessageBody::Receipt { .. }).then_some(key.unit);
-        let answers = self.iter_answers(body.get_target().unwrap_or(id), unit);
-        let covered = answers.filter(|entry| {
-            self.iter_competitors(entry)
-                .any(|held| self.covers(held, entry))
-        });
-        covered.map(|entry| entry.get_message().id).collect()
-    }
-
-    /// Returns whether `held` says all that `other` says, of two answers to one message.
-    fn covers(&self, held: &Entry, other: &Entry) -> bool {
-        let (first, second) = (held.get_message(), other.get_message());
-        let is_same_unit = first.key.unit == second.key.unit;
-        let precedes = held.get_precedence() > other.get_precedence();
-        let includes = |tally: &MessageBody, part: &MessageBody| match part {
-            MessageBody::Tally {
-                received,
-                acknowledged,
-                ..
-            } => (received.iter().chain(acknowledged.iter()))
-                .all(|unit| tally.get_tallied_state(unit) >= part.get_tallied_state(unit)),
-            _ => false,
-        };
-        first.id != second.id
-            && match (&first.body, &second.body) {
-                (MessageBody::Cancellation { .. }, MessageBody::Cancellation { .. })
-                | (MessageBody::Supersession { .. }, MessageBody::Supersession { .. }) => precedes,
-                _ if !held.is_trusted() => false,
-                (MessageBody::Receipt { state: held, .. }, MessageBody::Receipt { state, .. }) => {
-                    is_same_unit && (held > state || held == state && precedes)
-                }
-                (MessageBody::Tally { order, .. }, MessageBody::Receipt { state, .. }) => {
-                    first.body.get_tallied_state(second.key.unit) >= Some(*state)
-                        && self.get_issuer(*order) == Some(first.key.unit)
-                        && !self.revoked_units.contains(&second.key.unit)
-                }
-                (tally @ MessageBody::Tally { .. }, part) => {
-                    is_same_unit && includes(tally, part) && (precedes || !includes(part, tally))
-                }
-                _ => false,
-            }
-    }
-
-    fn publish_entry(&mut self, id: MessageId) {
-        let entry = &self.entries[&id];
-        let target = entry.signed.get_attachment();
-        let target_id = target.map(|target| target.get_message().id);
-        if !entry.is_tombstone {
-            self.changes.push(MessageChange::Shown(
-                ShownMessage {
-                    message: entry.get_message().clone(),
-                    trust: entry.trust,
-                },
-                entry.signed.get_bytes().clone(),
-            ));
-        }
-        let answer_ids = Vec::from_iter(
-            self.iter_answers(id, None)
-                .map(|answer| answer.get_message().id),
-        );
-        for id in target_id.into_iter().chain([id]).chain(answer_ids) {
-            self.update_sharing(id);
-        }
-    }
-
-    /// An emergency or zone travels inside its cancellation, while other nodes take that. What they take
-    /// only beside another message is shared only while that one is, or the sets would differ for good.
-    fn update_sharing(&mut self, id: MessageId) {
-        let Some(entry) = self.entries.get(&id) else {
-            return;
-        };
-        let body = &entry.get_message().body;
-        let is_carried = (self.iter_answers(id, None))
-            .any(|entry| entry.get_class() == Class::Cancellation && entry.is_admissible());
-        let prerequisite = match entry.get_class() {
-            Class::Receipt(_) | Class::Tally => {
-                body.get_target().and_then(|id| self.entries.get(&id))
-            }
-            _ => self.find_ended_order(body).filter(|_| entry.is_expired),
-        };
-        let is_shared = !is_carried
-            && !entry.is_withheld
-            && entry.is_admissible()
-            && prerequisite.is_none_or(|other| {
-                other.is_admissible() && (other.is_shared || !other.is_expired)
-            });
-        if is_shared != entry.is_shared {
-            self.changes.push(match is_shared {
-                true => MessageChange::Shared(self.build_record(entry), entry.origin),
-                false => MessageChange::Unshared(entry.signed.get_bytes().clone()),
-            });
-            (self.entries.entry(id)).and_modify(|entry| entry.is_shared = is_shared);
-        }
-    }
-
-    fn build_record(&self, entry: &Entry) -> HeldRecord {
-        let Message { body, time_ms, .. } = entry.get_message();
-        let target =
-            (body.get_target().and_then(|id| self.entries.get(&id))).map(Entry::get_message);
-        let target_body = target.map(|target| &target.body);
-        let is_open = || target.is_some_and(|target| self.get_cancellation(target.id).is_none());
-        let priority = match (body, target_body) {
-            (MessageBody::Emergency { .. }, _) => Priority::Emergency,
-            (MessageBody::Supersession { .. }, _) => Priority::Instruction,
-            (MessageBody::Receipt { .. }, Some(MessageBody::Emergency { .. })) if is_open() => {
-                Priority::Instruction
-            }
-            (MessageBody::Zone(_) | MessageBody::Duty { .. }, _) => Priority::Warning,
-            (_, Some(MessageBody::Zone(zone))) if !zone.kind.is_hazard() => Priority::Warning,
-            (MessageBody::Cancellation { .. }, _) => Priority::Cancellation,
-            (MessageBody::Receipt { .. } | MessageBody::Tally { .. }, _) => Priority::Receipt,
-            _ if entry.is_tombstone => Priority::Cancellation,
-            _ => Priority::Information,
-        };
-        let is_for_text = matches!(target_body, Some(MessageBody::Text { .. }));
-        let collection = (entry.get_class()).get_collection(entry.has_command_role, is_for_text);
-        HeldRecord {
-            // One copy serves the store and the set.
-            bytes: entry.signed.get_bytes().clone(),
-            is_transient: body.is_transient(),
-            is_preemptive: priority == Priority::Emergency,
-            time_ms: *time_ms,
-            priority,
-            addressees: match body {
-                MessageBody::Order { addressees, .. } => Some(Arc::new(addressees.clone())),
-                _ => None,
-            },
-            ..HeldRecord::new(collection, entry.signed.get_bytes())
-        }
     }
 
     /// Returns it, and then the answers that it takes with it. Its key's newer messages or its expiry
