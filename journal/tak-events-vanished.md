@@ -16,3 +16,12 @@
 The test of drawings had been changed to wait for a neighbour's copy before its kill. It now kills at the drawing's return, with the neighbour cut off.
 
 **Cost.** A user gets a chat line for each marker that is no zone, once in ten minutes if ATAK repeats it. On a slow disk the node's own TAK clients get a drawn zone up to 15 s after the mesh. A TLS record costs 22 bytes.
+
+## Found by a second model
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| The 911 of a client that reset its connection was refused | Its address was read after the reset | It comes from `accept` | `beacon_of_a_connection_that_was_reset_before_its_accept_is_signed` |
+| An order of 20 h ago read as new | A client dates a chat at its arrival | After a minute the text has its time | `command_gets_every_text_before_any_repeat_and_a_new_one_first` |
+| A flying drone was labelled `LANDED` | The label ignored the rule of the alerts | It uses that rule | `drone_that_flies_is_not_labelled_as_landed` |
+| Spot fires in one placemark with a polygon were dropped | Any such point counted as a label | Only one within the polygon's bounds does | `points_away_from_their_placemarks_polygon_are_zones_too` |

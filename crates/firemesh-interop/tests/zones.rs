@@ -495,3 +495,16 @@ fn marker_with_a_shape_is_that_shape() {
         assert_eq!(shape, Ok(expected));
     }
 }
+
+#[test]
+fn points_away_from_their_placemarks_polygon_are_zones_too() {
+    let points = ["-121.295,44.101", "-121.3,44.2", "-121.299,44.109"]
+        .map(|position| format!("<Point><coordinates>{position}</coordinates></Point>"));
+    let kml = format!(
+        "<kml><Placemark><name>Spot fires</name><MultiGeometry>{}<Polygon><LinearRing><coordinates>\
+         -121.3,44.1 -121.29,44.1 -121.29,44.11</coordinates></LinearRing></Polygon></MultiGeometry></Placemark></kml>",
+        points.concat()
+    );
+    let file = ZoneFile::parse(kml.as_bytes(), ZoneSelection::default()).unwrap();
+    assert_eq!(file.zones.len(), 3);
+}

@@ -18,7 +18,7 @@ pub use self::foreign_stream::ForeignStreamDetector;
 pub use self::input::{ClientEvent, EventContent, EventError, EventReader, MAX_EVENT_BYTES};
 pub use self::zone::CotDrawing;
 use crate::adsb::AdsbTrack;
-use crate::time::format_time;
+use crate::time::{format_time, try_format_time};
 use crate::velocity::to_course_and_speed;
 use crate::xml::escape_text;
 
@@ -148,6 +148,12 @@ pub fn encode_pong(now_ms: UnixMs) -> String {
 /// Returns the event that a server answers with a pong, and passes to no one.
 pub fn encode_ping(now_ms: UnixMs) -> String {
     encode_control_event("firemesh-ping", input::PING_TYPE, now_ms)
+}
+
+/// Returns a time for a label, such as "01-15 09:00Z".
+pub fn format_short_time(time_ms: UnixMs) -> String {
+    let time = try_format_time(time_ms).unwrap_or_default();
+    format!("{}Z", time.get(5..16).unwrap_or_default().replace('T', " "))
 }
 
 /// Of the events in one read, FreeTAKServer keeps only the last that has a declaration.

@@ -5,8 +5,10 @@ use std::fmt::Write;
 use firemesh_types::{MessageId, UnixMs, Zone, ZoneKind, ZoneShape};
 
 use super::perimeter::{SHAPE_TYPE, encode_deletion, format_link};
-use super::{CotStyle, ORIGIN_ELEMENT, UNKNOWN_M, append_point, escape_text, format_event_start};
-use crate::time::try_format_time;
+use super::{
+    CotStyle, ORIGIN_ELEMENT, UNKNOWN_M, append_point, escape_text, format_event_start,
+    format_short_time,
+};
 use crate::zone::{ShapeError, ZoneGeometry, recognize_zone_kind, shorten_name};
 
 const CIRCLE_TYPE: &str = "u-d-c-c";
@@ -145,10 +147,9 @@ impl CotStyle {
                 write!(event, "<fillColor value=\"{fill_color}\"/>")
             }
         };
-        let expiry = try_format_time(stale_ms).unwrap_or_default();
-        let expiry = expiry.get(5..16).unwrap_or_default().replace('T', " ");
+        let expiry = format_short_time(stale_ms);
         let warning = if is_trusted { "" } else { "KEY RETIRED, " };
-        let label = escape_text(&format!("{zone} [{warning}until {expiry}Z]"));
+        let label = escape_text(&format!("{zone} [{warning}until {expiry}]"));
         format!(
             "{event}<strokeColor value=\"{color}\"/><strokeWeight value=\"4.0\"/>\
              <contact callsign=\"{label}\"/><remarks>Signed by {}</remarks>\

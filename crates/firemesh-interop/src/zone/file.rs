@@ -107,8 +107,21 @@ impl ZoneFile {
                 .then_some((ZoneGeometry::Polygon(rings), None))
         });
         // Editors add a point to a polygon as the position of its label.
+        // The centre of a concave area may be outside it, and must not become a zone.
+        let is_label = |point: &Coord| {
+            let is_only_point = drawing.paths.iter().filter(|path| path.len() == 1).count() == 1;
+            drawing
+                .rings
+                .iter()
+                .any(|ring| match kind == ZoneKind::SpotFire && !is_only_point {
+                    true => coord_pos_relative_to_ring(*point, ring) != CoordPos::Outside,
+                    false => ring
+                        .bounding_rect()
+                        .is_some_and(|bounds| bounds.intersects(point)),
+                })
+        };
         let paths = (drawing.paths.iter())
-            .filter(|path| path.len() > 1 || drawing.rings.is_empty())
+            .filter(|path| !matches!(&path[..], [point] if is_label(point)))
             .map(|path| match &path[..] {
                 [point] => (
                     ZoneGeometry::Point(vec![point.x, point.y]),

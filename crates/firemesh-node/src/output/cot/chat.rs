@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use firemesh_interop::cot::CotChat;
+use firemesh_interop::cot::{CotChat, format_short_time};
 use firemesh_types::{MessageBody, MessageId, ReceiptState, ShownMessage, Trust, UnitId};
 
 use super::source::EventSource;
@@ -24,6 +24,8 @@ const REPLY_CODE_LENGTH: usize = 4;
 /// Tells apart the messages that share a code.
 const LONG_REPLY_CODE_LENGTH: usize = 8;
 const MAX_CHOICE_COUNT: usize = 4;
+/// From this age on, a chat has the time of its message.
+const MIN_DATED_AGE_MS: i64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct ChatStream {
@@ -149,7 +151,7 @@ fn list_chats(handle: &NodeHandle) -> Vec<CotChat> {
         sender_callsign: get_callsign(sender),
         text,
     };
-    let mut chats = Vec::new();
+    let (mut chats, now_ms) = (Vec::new(), handle.read_state(read_output_time_ms));
     let emergencies = board.iter_open_emergencies().map(|shown| &shown.message);
     for message in emergencies.filter(|message| message.key.unit == own_unit) {
         for unit in handle
@@ -196,9 +198,14 @@ fn list_chats(handle: &NodeHandle) -> Vec<CotChat> {
             Trust::Trusted => "",
             _ => " (its key is no longer trusted)",
         };
+        // A client dates a chat at its arrival.
+        let date = (message.time_ms)
+            .filter(|time_ms| now_ms.saturating_sub(*time_ms) >= MIN_DATED_AGE_MS)
+            .map(|time_ms| format!(" [sent {}]", format_short_time(time_ms)));
         let text = format!(
-            "{title}{warning}: {} [reply ACK {}]",
+            "{title}{warning}: {}{} [reply ACK {}]",
             message.body.get_text().unwrap_or_default(),
+            date.unwrap_or_default(),
             &message.id.to_string()[..REPLY_CODE_LENGTH]
         );
         chats.push(make_chat(message.id.to_string(), message.key.unit, text));

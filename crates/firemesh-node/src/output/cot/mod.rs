@@ -17,9 +17,7 @@ mod zones;
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::net::{
-    IpAddr, Ipv4Addr, Shutdown, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket,
-};
+use std::net::{IpAddr, Shutdown, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -27,7 +25,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use firemesh_interop::adsb::AdsbTrack;
 use firemesh_interop::cot::CotStyle;
-use firemesh_types::UnitProfile;
+use firemesh_types::{Fix, UnitProfile};
 use rustix::io::Errno;
 use serde::Deserialize;
 use socket2::{SockRef, TcpKeepalive};
@@ -226,12 +224,14 @@ fn start_event_source(
 }
 
 /// Adds the unit's assigned name and its duty state to the callsign.
-fn label_profile(profile: &UnitProfile, board: &MessageBoard) -> UnitProfile {
+fn label_profile(profile: &UnitProfile, fix: Option<Fix>, board: &MessageBoard) -> UnitProfile {
     let mut callsign = match board.get_name(profile.unit) {
         Some(name) => format!("{name} ({})", profile.callsign),
         None => profile.callsign.clone(),
     };
-    if find_stand_down(board, profile.unit).is_some() {
+    if find_stand_down(board, profile.unit)
+        .is_some_and(|state| state.is_in_effect(profile.kind, fix))
+    {
         let state = to_variant_name(&board.get_duty_state(profile.unit));
         callsign += &format!(" [{}]", state.replace('_', " ").to_uppercase());
     }
@@ -305,7 +305,7 @@ impl EventSource {
             });
             let board = self.handle.get_message_board();
             let events = tracks.iter().filter_map(|track| {
-                let profile = label_profile(&track.profile, &board);
+                let profile = label_profile(&track.profile, track.entry.report.fix, &board);
                 (self.style).encode_event(&profile, &track.entry, track.age_ms, track.now_ms)
             });
             let events = events.chain(self.encode_adsb_tracks(batch_index));
@@ -383,7 +383,9 @@ fn send_datagrams(
 
 fn accept_clients(listener: &TcpListener, events: &Arc<EventSource>) {
     let mut warning = ThrottledWarning::default();
-    for stream in listener.incoming() {
+    loop {
+        // A connection that was reset has no address afterwards, and may still hold an emergency.
+        let connection = listener.accept();
         // Each client's thread holds one reference, and this thread holds one.
         if Arc::strong_count(events) > MAX_CLIENT_COUNT {
             warning.print(format_args!(
@@ -393,10 +395,10 @@ fn accept_clients(listener: &TcpListener, events: &Arc<EventSource>) {
         }
         let events = Arc::clone(events);
         #[expect(clippy::disallowed_methods, reason = "a panic ends only this client")]
-        let result = stream.and_then(|stream| {
+        let result = connection.and_then(|(stream, peer)| {
             thread::Builder::new()
                 .name("cot-client".into())
-                .spawn(move || serve_client(stream, &events))
+                .spawn(move || serve_client(stream, peer.ip(), &events))
         });
         if let Err(error) = result {
             warning.print(format_args!("cannot accept a CoT client: {error}"));
@@ -405,7 +407,7 @@ fn accept_clients(listener: &TcpListener, events: &Arc<EventSource>) {
     }
 }
 
-fn serve_client(stream: TcpStream, events: &EventSource) -> io::Result<()> {
+fn serve_client(stream: TcpStream, address: IpAddr, events: &EventSource) -> io::Result<()> {
     stream.set_nodelay(true)?;
     stream.set_write_timeout(Some(STALL_TIMEOUT))?;
     let socket = SockRef::from(&stream);
@@ -415,9 +417,6 @@ fn serve_client(stream: TcpStream, events: &EventSource) -> io::Result<()> {
     socket.set_linger(Some(Duration::ZERO))?;
     let keepalive = TcpKeepalive::new().with_time(PROBE_INTERVAL);
     socket.set_tcp_keepalive(&keepalive.with_interval(PROBE_INTERVAL))?;
-    let address = stream
-        .peer_addr()
-        .map_or(Ipv4Addr::UNSPECIFIED.into(), |peer| peer.ip());
     let (stream, replies) = (&stream, ReplyQueue::default());
     let mut input = ClientInput::new(
         events,

@@ -26,7 +26,7 @@ fn add_message(handle: &NodeHandle, unit: UnitId, body: MessageBody) -> MessageI
     let message = Message {
         id,
         key: KeyId { unit, epoch: 0 },
-        time_ms: None,
+        time_ms: Some(1_799_990_000_000),
         serial,
         body,
     };
@@ -132,7 +132,7 @@ fn command_gets_every_text_before_any_repeat_and_a_new_one_first() {
     add_text(499, "Need a medic".to_owned());
     let first_count = events.len();
     events.extend((0..5).flat_map(|_| take_events()));
-    assert!(events[first_count].contains("medic"));
+    assert!(events[first_count].contains("medic [sent 01-15 05:13Z]"));
     assert_eq!(events.len(), 1001);
     // All of these ids start with the same code.
     let answer = send_events(&source, [127, 0, 0, 1], &CHAT.replace("Water", "ACK 0000"));
@@ -164,4 +164,54 @@ fn emergency_overtakes_the_alerts_that_wait_for_a_slow_link() {
         Ok(())
     });
     assert!(has_emergency);
+}
+
+#[test]
+fn drone_that_flies_is_not_labelled_as_landed() {
+    let (source, unit) = (create_source(&CotConfig::default()), UnitId(1));
+    let state = firemesh_types::DutyState::Landed;
+    add_message(&source.handle, unit, MessageBody::Duty { unit, state });
+    let (callsign, kind) = ("Alpha".to_owned(), UnitKind::Drone);
+    let profile = UnitProfile {
+        unit,
+        callsign,
+        kind,
+    };
+    for (speed_mps, expected) in [(0.0, "Alpha [LANDED]"), (15.0, "Alpha")] {
+        let position = firemesh_types::GnssFix {
+            latitude_deg: 44.0,
+            longitude_deg: -121.0,
+            altitude_hae_m: None,
+            ground_velocity_mps: Some([speed_mps, 0.0]),
+            climb_mps: None,
+        };
+        let fix = Fix::quantize(1_800_000_000_000, &position);
+        assert_eq!(
+            label_profile(&profile, fix, &source.handle.get_message_board()).callsign,
+            expected
+        );
+    }
+}
+
+#[test]
+fn beacon_of_a_connection_that_was_reset_before_its_accept_is_signed() {
+    let (source, listener) = (
+        create_source(&CotConfig::default()),
+        TcpListener::bind("127.0.0.1:0").unwrap(),
+    );
+    let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    SockRef::from(&stream)
+        .set_linger(Some(Duration::ZERO))
+        .unwrap();
+    stream.write_all(BEACON.as_bytes()).unwrap();
+    drop(stream);
+    let (handle, deadline) = (
+        source.handle.clone(),
+        Instant::now() + Duration::from_secs(10),
+    );
+    thread::spawn(move || accept_clients(&listener, &Arc::new(source)));
+    while !handle.get_message_board().has_emergency(UnitId(0)) {
+        assert!(Instant::now() < deadline, "the beacon is not signed");
+        thread::sleep(Duration::from_millis(10));
+    }
 }
