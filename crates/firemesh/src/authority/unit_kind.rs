@@ -70,6 +70,8 @@ pub enum KindError {
     Aircraft,
     /// A drone or the people who fly it, as in "UAS module".
     DroneOrOperator,
+    /// Two columns of a row name different kinds.
+    Disagreement,
 }
 
 impl KindError {
@@ -83,6 +85,7 @@ impl KindError {
                  on the ground"
             }
             Self::DroneOrOperator => "write drone for the aircraft or crew for its operators",
+            Self::Disagreement => "the columns name different kinds, so correct or clear one",
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The CSV file of units to enrol, as spreadsheets save it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io::{Cursor, SeekFrom};
 use std::path::Path;
 
@@ -15,6 +15,17 @@ use crate::io::read_file_prefix;
 pub struct UnitRow {
     pub line: usize,
     pub description: UnitDescription,
+    /// A list without such a column says nothing of an enrolled unit's value.
+    pub columns: OptionalColumns,
+    /// Text in the role column that grants nothing, such as a job title.
+    pub ignored_role: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OptionalColumns {
+    pub role: Option<usize>,
+    pub division: Option<usize>,
+    pub net: Option<usize>,
 }
 
 #[derive(Debug)]
@@ -109,9 +120,7 @@ fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<Result<UnitRow,
         table.rows.len() <= MAX_UNIT_COUNT,
         "{name} lists more than {MAX_UNIT_COUNT} units"
     );
-    let role_column = table.find_column(&ROLE_HEADINGS);
-    let division_column = table.find_column(&DIVISION_HEADINGS);
-    let net_column = table.find_column(&NET_HEADINGS);
+    let columns = table.find_optional_columns();
     let mut lines_by_callsign = HashMap::new();
     let parse_row = |row: &Row| {
         let (line, callsign) = (row.line, row.get_field(table.callsign_column));
@@ -127,23 +136,45 @@ fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<Result<UnitRow,
                 "callsign {callsign:?} is also on line {first_line}"
             ));
         }
+        if let Some(field) = table.find_shifted_field(row, columns) {
+            causes.push(format!(
+                "{field:?} has no column of its own; put a field that has a {:?} in quotes, or add a heading",
+                char::from(delimiter)
+            ));
+        }
         match table.parse_row_kind(row) {
             Ok(kind) if causes.is_empty() => {
                 // Lists also use the role column for job titles, which grant nothing.
-                let is_command = row
-                    .get_optional_field(role_column)
-                    .is_some_and(|role| role.eq_ignore_ascii_case("command"));
+                let role = row.get_optional_field(columns.role);
+                let is_command = role.is_some_and(|role| {
+                    (role.trim_end_matches(['.', ',', ';', ' '])).eq_ignore_ascii_case("command")
+                });
                 let description = UnitDescription {
                     role: is_command.then_some(UnitRole::Command),
-                    division: row.get_optional_field(division_column).map(str::to_owned),
-                    net: row.get_optional_field(net_column).map(fold_callsign),
+                    division: row.get_optional_field(columns.division).map(str::to_owned),
+                    net: row.get_optional_field(columns.net).map(fold_callsign),
                     ..UnitDescription::new(callsign, kind)
                 };
-                return Ok(UnitRow { line, description });
+                return Ok(UnitRow {
+                    line,
+                    description,
+                    columns,
+                    ignored_role: role.filter(|_| !is_command).map(str::to_owned),
+                });
             }
             Ok(_) => {}
             Err(error) => {
-                let (kind, advice) = (row.get_field(table.kind_columns[0]), error.get_advice());
+                let kinds = table
+                    .kind_columns
+                    .iter()
+                    .map(|column| row.get_field(*column));
+                let count = if error == KindError::Disagreement {
+                    usize::MAX
+                } else {
+                    1
+                };
+                let kind = Vec::from_iter(kinds.take(count)).join(", ");
+                let advice = error.get_advice();
                 causes.push(format!("kind is {kind:?}; {advice}"));
             }
         }
@@ -173,6 +204,29 @@ impl Table {
         })
     }
 
+    fn find_optional_columns(&self) -> OptionalColumns {
+        OptionalColumns {
+            role: self.find_column(&ROLE_HEADINGS),
+            division: self.find_column(&DIVISION_HEADINGS),
+            net: self.find_column(&NET_HEADINGS),
+        }
+    }
+
+    /// Returns text that a delimiter without quotes has moved: past the last column, or as the rest
+    /// of a name such as "Engine, Type 6" into a column that is certified.
+    fn find_shifted_field<'a>(&self, row: &'a Row, columns: OptionalColumns) -> Option<&'a str> {
+        let column_count = self.header.as_ref().map_or(2, |header| header.fields.len());
+        let surplus = (row.fields.iter().skip(column_count)).find(|field| !field.is_empty());
+        let mut certified = [columns.role, columns.division, columns.net].into_iter();
+        surplus.map(String::as_str).or_else(|| {
+            certified.find_map(|column| {
+                let follows_kind = self.kind_columns.contains(&column?.checked_sub(1)?);
+                (row.get_optional_field(column))
+                    .filter(|field| follows_kind && field.to_lowercase().starts_with("type "))
+            })
+        })
+    }
+
     /// Another column may complete the first, as the type "UAS" does the kind "Aircraft".
     fn parse_row_kind(&self, row: &Row) -> Result<UnitKind, KindError> {
         let fields = Vec::from_iter(
@@ -186,7 +240,26 @@ impl Table {
                 Err(KindError::Aircraft) => Ok(UnitKind::Aircraft),
                 kind => kind,
             },
-            kind => kind.or_else(|error| joined_kind().or(Err(error))),
+            // A resource order has this kind for all that is neither people nor a dispatched aircraft.
+            Ok(UnitKind::Crew) if fields[0].eq_ignore_ascii_case("equipment") => {
+                match parse_kind(&fields[1..].join(" ")) {
+                    Err(KindError::Unknown) => Ok(UnitKind::Crew),
+                    kind => kind,
+                }
+            }
+            Ok(kind) => {
+                // A viewer's type may be a job title, and a drone's "Helicopter".
+                let is_other =
+                    |other| other != kind && (kind == UnitKind::Crew || other == UnitKind::Drone);
+                match fields[1..]
+                    .iter()
+                    .any(|field| parse_kind(field).is_ok_and(is_other))
+                {
+                    true => Err(KindError::Disagreement),
+                    false => Ok(kind),
+                }
+            }
+            Err(error) => joined_kind().or(Err(error)),
         }
     }
 }
@@ -227,12 +300,47 @@ fn find_second_list(table: &Table) -> Option<usize> {
         };
         let is_repeated = count_columns(&is_callsign) > 1
             && count_columns(&|heading| KIND_HEADINGS.contains(&heading)) > 1;
-        return is_repeated.then_some(header.line);
+        return (is_repeated.then_some(header.line)).or_else(|| find_second_unit(table, &headings));
     }
     let is_unit = |pair: &[String]| !pair[0].is_empty() && parse_kind(&pair[1]).is_ok();
     (table.rows.iter())
         .find(|row| row.fields.windows(2).skip(2).any(is_unit))
         .map(|row| row.line)
+}
+
+/// Returns the first line with a name beside a kind in columns that are not the list's: under no
+/// heading, or under a kind heading that is repeated or stands beyond an empty one.
+fn find_second_unit(table: &Table, headings: &[String]) -> Option<usize> {
+    let get_heading = |column: usize| headings.get(column).map_or("", String::as_str);
+    let OptionalColumns {
+        role,
+        division,
+        net,
+    } = table.find_optional_columns();
+    let own_columns = [role, division, net, Some(table.callsign_column)];
+    let may_have_name = |column: usize| {
+        !own_columns.contains(&Some(column)) && !KIND_HEADINGS.contains(&get_heading(column))
+    };
+    let is_second_kind = |column: usize| {
+        let between = column.min(table.callsign_column)..column.max(table.callsign_column);
+        KIND_HEADINGS.contains(&get_heading(column))
+            && (headings[..column].contains(&headings[column])
+                || table.kind_columns.len() > 1 && headings[between].iter().any(String::is_empty))
+    };
+    let kind_columns =
+        BTreeSet::from_iter((0..headings.len()).filter(|column| is_second_kind(*column)));
+    let has_unit = |row: &&Row| {
+        let is_unit = |name_column: usize, kind_column: usize| {
+            let has_no_heading = [name_column, kind_column].map(get_heading) == [""; 2];
+            (has_no_heading || kind_columns.contains(&kind_column))
+                && may_have_name(name_column)
+                && !row.fields[name_column].is_empty()
+                && parse_kind(&row.fields[kind_column]).is_ok()
+        };
+        (1..row.fields.len())
+            .any(|column| is_unit(column - 1, column) || is_unit(column, column - 1))
+    };
+    table.rows.iter().find(has_unit).map(|row| row.line)
 }
 
 fn normalize_heading(field: &str) -> String {
@@ -350,6 +458,9 @@ mod tests {
             "Type,Kind,Radio call-sign:\n3,Type 3 Engine,Engine 7\n4,sUAS,007\n",
             "sep=;\r\nDivision A;\r\n\r\nKind;Call Sign;Notes\r\nCREW; Engine 7 ;a,b\r\n;;\r\nDrone;007",
             "Call Sign,Kind,Type\nEngine 7,Equipment,Engine\nCall Sign,Kind,Type\n007,Aircraft,UAS",
+            "Call Sign,Kind,Type\nEngine 7,Equipment,Engine\n007,Equipment,UAS",
+            "Call Sign,Kind,Type\nEngine 7,Equipment,6\n007,drone,Helicopter,,",
+            "Call Sign,Type,Leader,Position,\nEngine 7,Engine,J. Smith,Engine Boss,late\n007,UAS",
             "callsign\tkind\r\"Engine\u{a0}7\"\tcrew\r007\u{a0}\tdrone\r",
         ] {
             let units = parse_unit_list("units.csv", text).unwrap();
@@ -361,6 +472,48 @@ mod tests {
             let expected = [("Engine 7", UnitKind::Crew), ("007", UnitKind::Drone)];
             assert_eq!(units, expected, "{text:?}");
         }
+    }
+
+    #[test]
+    fn any_table_of_known_fields_is_read_without_a_panic() {
+        use rand::seq::IndexedRandom;
+        use rand::{Rng, SeedableRng};
+        let fields = [
+            "",
+            "",
+            "Call Sign",
+            "Kind",
+            "Type",
+            "Division",
+            "Role",
+            "Equipment",
+            "UAS",
+            "crew",
+            "A",
+            "Type 6",
+            "\"",
+        ];
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let mut unit_count = 0;
+        for _ in 0..20_000 {
+            let mut draw_row = || {
+                let length = rng.random_range(0..7);
+                Vec::from_iter((0..length).map(|_| *fields.choose(&mut rng).unwrap())).join(",")
+            };
+            let text = format!(
+                "{},Call Sign,Kind,{}\n{}\n{}",
+                draw_row(),
+                draw_row(),
+                draw_row(),
+                draw_row()
+            );
+            unit_count += parse_unit_list("units.csv", &text)
+                .into_iter()
+                .flatten()
+                .flatten()
+                .count();
+        }
+        assert!(unit_count > 0);
     }
 
     #[test]
@@ -398,6 +551,39 @@ mod tests {
                 ":2: a quote",
             ),
             ("A,crew,,\nB,crew,C,drone", ":2: there is a second list"),
+            (
+                "Call Sign,Type,,Resource Name,Type\nA,crew,,B,Engine",
+                ":2: there is a second list",
+            ),
+            (
+                "Call Sign,Kind,,Unit,Type\nA,crew,,B,Engine",
+                ":2: there is a second list",
+            ),
+            (
+                "Call Sign,Type,,,\nA,crew,,,\nB,crew,,C,Dozer",
+                ":3: there is a second list",
+            ),
+            (
+                "Call Sign,Kind,Type\nA,Equipment,Fixed Wing",
+                "write aircraft for",
+            ),
+            (
+                "Call Sign,Kind,Type\nA,Crew,UAS",
+                ":2: kind is \"Crew, UAS\"; the columns name",
+            ),
+            (
+                "Call Sign,Kind,Type\nA,Vehicle,Repeater",
+                "the columns name",
+            ),
+            (
+                "Call Sign,Type,Division\nA,Engine, Type 6,A",
+                ":2: \"A\" has no column",
+            ),
+            (
+                "Call Sign,Type,Division\nA,Engine, Type 6,",
+                ":2: \"Type 6\" has no column",
+            ),
+            ("A,crew\nB,crew,command", ":2: \"command\" has no column"),
             ("Division A\nA,crew", "and no title"),
             ("callsign,kind\n", "lists no unit"),
         ] {

@@ -177,3 +177,32 @@ fn kinds_roles_and_divisions_are_certified_and_rotation_changes_only_what_it_is_
         "{text}"
     );
 }
+
+#[test]
+fn rows_that_differ_from_their_certificates_and_ignored_roles_are_listed() {
+    let workspace = Workspace::with_authority();
+    let enroll = |status, text: &str| {
+        workspace.write_file("units.csv", text);
+        workspace.run_command(status, "authority enroll ca units.csv")
+    };
+    let header = "Call Sign,Type,Role,Division,Mesh Net";
+    let text = enroll(
+        0,
+        &format!("{header}\nE7,Engine,Command.,A,north\nE8,Engine,cmd,,\n"),
+    );
+    assert!(
+        text.contains("role (1): E7") && text.contains("`command` (1): \"cmd\""),
+        "{text}"
+    );
+    let expected = "(1): E7 (keeps the command role until `rotate --role none`; keeps the division \"A\" \
+        until `assign --division \"B\"`; keeps the net \"north\" until `rotate --net \"south\"`)";
+    for (status, new_row) in [(2, ""), (0, "D3,Dozer")] {
+        let text = enroll(
+            status,
+            &format!("{header}\nE7,Engine,,B,south\nE8,Engine\n{new_row}"),
+        );
+        assert!(text.contains(expected), "{text}");
+    }
+    let text = enroll(0, "Call Sign,Type\nE7,Engine\nD4,Dozer");
+    assert!(text.contains("no keys (1): E7"), "{text}");
+}
