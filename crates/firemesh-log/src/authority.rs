@@ -14,7 +14,7 @@ pub use self::merge::MergeReport;
 use crate::certificate::{CertificateData, PublicKeys, encode_validity};
 use crate::format::{Domain, FileFormat, serialize, truncate_hash};
 use crate::hop_key::{
-    HopKeySeed, Recipient, Subtree, SubtreeChunkData, compute_cover, list_entry_kinds,
+    EntryKind, HopKeySeed, Recipient, Subtree, SubtreeChunkData, compute_cover, list_entry_kinds,
 };
 use crate::identity::Secrets;
 use crate::incident::Signed;
@@ -76,6 +76,8 @@ pub struct Authority {
     previous_hop_keys: Vec<ScheduledHopKey>,
     /// The units before this index were enrolled by a version that issued no subtree keys.
     first_tree_index: usize,
+    /// A discarded identity holds the subtree keys of each of these ids.
+    reassigned_units: BTreeSet<UnitId>,
     units_by_callsign: HashMap<String, UnitId>,
     /// Every X and Y ever certified. Two keys that share either one allow forgery.
     units_by_key_component: HashMap<Vec<u8>, UnitId>,
@@ -95,6 +97,7 @@ impl Authority {
             hop_key: derive_first_hop_key(seed),
             previous_hop_keys: Vec::new(),
             first_tree_index: 0,
+            reassigned_units: BTreeSet::new(),
             units_by_callsign: HashMap::new(),
             units_by_key_component: HashMap::new(),
         }
@@ -274,7 +277,8 @@ impl Authority {
             .collect()
     }
 
-    /// Adds what the hop key in `file` depends on: each earlier revocation and rotation. The file then
+    /// Adds what the hop key in `file` depends on: each earlier revocation, and the certificate of each
+    /// unit that is revoked or has an entry of its own, because neither names more than the id. The file then
     /// has the same effect whichever earlier ones were skipped, and a node can tell it from
     /// [an outdated one](crate::OutdatedHopKey). The hop key epoch numbers the changes, and a
     /// certificate states the one at its issue.
@@ -287,17 +291,26 @@ impl Authority {
         let revocations = (self.records.iter())
             .take_while(|record| record.as_hop_key_chunk() != Some(last_chunk))
             .filter(|record| record.as_revocation().is_some());
-        // A certificate of an earlier release states epoch 0. One that readmits a unit without an entry is later.
-        let rotations = (self.certificates.iter().flatten()).filter(|certificate| {
-            certificate.key.epoch > 0
-                && certificate.hop_key_epoch < last_chunk.epoch
-                && entry_kinds[certificate.key.unit.to_index()].is_some()
+        let revoked_keys = revocations.clone().filter_map(Record::as_revocation);
+        let revoked_keys = BTreeSet::from_iter(revoked_keys.map(|revocation| revocation.key));
+        let certificates = (self.certificates.iter()).flat_map(|epochs| {
+            let entry_kind = entry_kinds[epochs[0].key.unit.to_index()];
+            // A certificate of an earlier release states epoch 0. One that readmits a unit without an entry is later.
+            let index = epochs.iter().rposition(|certificate| match entry_kind {
+                None => revoked_keys.contains(&certificate.key),
+                Some(kind) => {
+                    certificate.hop_key_epoch < last_chunk.epoch
+                        && (kind == EntryKind::Own || certificate.key.epoch > 0)
+                }
+            });
+            // The key before a scheduled one is still in use.
+            index.map_or(&[][..], |index| {
+                let is_scheduled = epochs[index].replacement_slot > 0;
+                &epochs[index.saturating_sub(is_scheduled.into())..=index]
+            })
         });
-        let mut added = Vec::from_iter(
-            revocations
-                .cloned()
-                .chain(rotations.cloned().map(Record::Certificate)),
-        );
+        let certificates = certificates.cloned().map(Record::Certificate);
+        let mut added = Vec::from_iter(certificates.chain(revocations.cloned()));
         added.retain(|record| !file.contains(record));
         [added, file].concat()
     }
@@ -341,12 +354,21 @@ impl Authority {
             roster: self.build_roster().encode(),
         };
         let schedule = (self.hop_key.activation_ms, &self.previous_hop_keys);
-        FORMAT.encode(&(data, schedule, self.first_tree_index))
+        let body = (data, schedule, self.first_tree_index);
+        match self.reassigned_units.is_empty() {
+            true => FORMAT.encode(&body),
+            false => REASSIGNED_FORMAT.encode(&(body, &self.reassigned_units)),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (data, schedule, first_tree_index): (AuthorityData, _, _) =
-            FORMAT.decode_extended(bytes)?;
+        let ((data, schedule, first_tree_index), reassigned_units): ((AuthorityData, _, _), _) =
+            if bytes.get(FORMAT.magic.len()) == Some(&REASSIGNED_FORMAT.version) {
+                let ((data, schedule, index), units) = REASSIGNED_FORMAT.decode(bytes)?;
+                ((data, Some(schedule), Some(index)), units)
+            } else {
+                (FORMAT.decode_extended(bytes)?, BTreeSet::new())
+            };
         let (activation_ms, previous_hop_keys) = schedule.unwrap_or_default();
         let roster = Roster::decode(&data.roster)?;
         let mut authority = Self {
@@ -357,6 +379,7 @@ impl Authority {
                 activation_ms,
             },
             previous_hop_keys,
+            reassigned_units,
             ..Self::new(&data.seed, roster.incident.slot_ms)
         };
         if authority.incident != roster.incident {
@@ -524,7 +547,7 @@ impl Authority {
         chunks
     }
 
-    /// Covers exactly the newest keys that are not revoked. A revoked or replaced identity holds
+    /// Covers exactly the newest keys that are not revoked. A revoked, replaced or discarded identity holds
     /// the keys of the subtrees above its unit, so those are never used again.
     fn list_recipients(&self) -> Vec<Recipient<'_>> {
         let current: Vec<_> = (self.iter_certificates())
@@ -532,6 +555,7 @@ impl Authority {
             .collect();
         let shares_keys = |index: usize| {
             index >= self.first_tree_index
+                && !self.reassigned_units.contains(&UnitId(index as u16))
                 && current[index].is_some_and(|certificate| certificate.key.epoch == 0)
         };
         (compute_cover(current.len(), shares_keys).into_iter())
@@ -617,6 +641,12 @@ const FORMAT: FileFormat = FileFormat {
     name: "authority file",
     magic: *b"FMAU",
     version: 3,
+};
+
+/// Appends the reassigned units. A file without any keeps the version that 0.5.0 reads.
+const REASSIGNED_FORMAT: FileFormat = FileFormat {
+    version: 4,
+    ..FORMAT
 };
 
 #[derive(Serialize, Deserialize)]

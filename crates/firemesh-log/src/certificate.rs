@@ -96,6 +96,12 @@ impl Certificate {
         }
     }
 
+    /// Returns whether no one authority has issued both this and `other`, which is of the same id.
+    /// A rotation keeps the callsign.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        self.callsign != other.callsign || self.key == other.key && self != other
+    }
+
     pub fn has_command_role(&self) -> bool {
         self.role == Some(UnitRole::Command)
     }

@@ -15,8 +15,12 @@ pub struct MergeReport {
     pub learned_records: Vec<Record>,
     /// What this copy had issued under a number that the node holds with other content.
     pub discarded_records: Vec<Record>,
-    /// A new hop key and the certificates that the node lacks. It is empty if the node's hop key is right.
+    /// The certificates, revocations and hop keys that the node lacks.
     pub issued_records: Vec<Record>,
+    /// The last hop key of `issued_records` is from this merge.
+    pub has_new_hop_key: bool,
+    /// The version of this copy's perimeter, if the node's is earlier.
+    pub missing_perimeter_version: Option<u32>,
 }
 
 impl Authority {
@@ -43,21 +47,40 @@ impl Authority {
                 && self.iter_hop_keys().all(|own| !chunk.has_key(&own.key))
         };
         let has_foreign_key = chunks.iter().any(is_foreign);
-        let needs_hop_key = match node_epoch == self.hop_key.epoch {
-            true => has_foreign_key || !self.is_newest_hop_key_right(),
-            false => has_foreign_key || has_learned_keys,
-        };
-        if needs_hop_key {
+        // A discarded identity holds the hop key in use.
+        let has_discarded_key = iter_certificates(&report.discarded_records)
+            .next()
+            .is_some();
+        report.has_new_hop_key = has_discarded_key
+            || match node_epoch == self.hop_key.epoch {
+                true => has_foreign_key || !self.is_newest_hop_key_right(),
+                false => has_foreign_key || has_learned_keys,
+            };
+        if report.has_new_hop_key {
             let epoch = node_epoch.max(self.hop_key.epoch) + 1;
             self.adopt_hop_keys(&chunks, node_epoch);
-            let new_chunks = self.replace_hop_key(epoch, activation_ms, seed);
-            let node_keys = BTreeSet::from_iter(iter_certificates(records).map(|held| held.key));
-            let missing = (self.certificates.iter().flatten())
-                .filter(|certificate| !node_keys.contains(&certificate.key));
-            let missing = missing.cloned().map(Record::Certificate);
-            report.issued_records = missing.chain(new_chunks).collect();
+            self.replace_hop_key(epoch, activation_ms, seed);
         }
+        report.issued_records = self.list_missing_records(records, node_epoch);
         Ok(report)
+    }
+
+    /// Leaves out the certificates between a unit's first and its newest, which have no effect.
+    fn list_missing_records(&self, node_records: &[Record], node_epoch: u32) -> Vec<Record> {
+        let node_keys = BTreeSet::from_iter(iter_certificates(node_records).map(|held| held.key));
+        let revocations = node_records.iter().filter_map(Record::as_revocation);
+        let revoked_keys = BTreeSet::from_iter(revocations.map(|revocation| revocation.key));
+        let certificates = (self.certificates.iter())
+            .flat_map(|epochs| epochs.first().into_iter().chain(epochs[1..].last()))
+            .filter(|certificate| !node_keys.contains(&certificate.key));
+        let others = self.records.iter().filter(|record| match record {
+            Record::Revocation(revocation) => !revoked_keys.contains(&revocation.key),
+            Record::HopKey(chunk) => chunk.epoch > node_epoch,
+            Record::Certificate(_) | Record::Perimeter(_) => false,
+        });
+        (certificates.cloned().map(Record::Certificate))
+            .chain(others.cloned())
+            .collect()
     }
 
     fn merge_certificates(
@@ -92,6 +115,7 @@ impl Authority {
         self.records.retain(|record| {
             !matches!(record, Record::Revocation(own) if reassigned_units.contains(&own.key.unit))
         });
+        self.reassigned_units.extend(reassigned_units);
         // The release that wrote this copy issued no subtree keys, and may have enrolled the new units.
         if self.first_tree_index >= self.certificates.len().max(1) {
             self.first_tree_index = merged
@@ -120,6 +144,8 @@ impl Authority {
             _ => None,
         };
         let own_version = self.records.iter().find_map(get_version);
+        let node_version = records.iter().filter_map(get_version).max();
+        report.missing_perimeter_version = own_version.filter(|_| own_version > node_version);
         if let Some(record) = records.iter().max_by_key(|record| get_version(record))
             && get_version(record) >= own_version.or(Some(0))
             && !self.records.contains(record)

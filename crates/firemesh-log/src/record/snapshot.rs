@@ -30,6 +30,8 @@ pub enum OutdatedHopKey {
     OmitsUnits { epoch: u32, callsigns: String },
     #[error("hop key epoch {epoch} would reach revoked or replaced devices ({callsigns})")]
     ReachesRetiredKeys { epoch: u32, callsigns: String },
+    #[error("the file would revoke or replace keys that it does not know ({callsigns})")]
+    RetiresOtherKeys { callsigns: String },
 }
 
 impl RecordSnapshot {
@@ -44,10 +46,11 @@ impl RecordSnapshot {
         FILE_FORMAT.encode_sequence(record_count, items)
     }
 
-    /// Checks each hop key of a record file that is newer than the held ones.
+    /// Checks each hop key of a record file that is newer than the held ones, and the keys that it retires.
     ///
     /// Only a whole file can be judged. On the radio a hop key precedes the revocations that explain it.
     pub fn check_hop_keys(&self, file: &[Record]) -> Result<(), OutdatedHopKey> {
+        self.check_retired_keys(file)?;
         let chunks = Vec::from_iter(file.iter().filter_map(Record::as_hop_key_chunk));
         let epochs = BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.epoch));
         (epochs
@@ -59,15 +62,42 @@ impl RecordSnapshot {
         })
     }
 
-    /// Returns whether `record` is a held revocation or rotation, which every later hop key's file repeats.
+    /// Returns whether `record` is a held revocation or certificate, which a later hop key's file may repeat.
     pub fn has_retirement(&self, record: &Record) -> bool {
         match record {
             Record::Revocation(revocation) => self.is_revoked(revocation.key),
-            Record::Certificate(certificate) if certificate.key.epoch > 0 => (self.certificates)
+            Record::Certificate(certificate) => (self.certificates)
                 .binary_search_by_key(&certificate.key, |held| held.key)
                 .is_ok_and(|index| self.certificates[index] == *certificate),
             _ => false,
         }
+    }
+
+    /// A revocation or rotation hits whichever unit has its id here. So the certificates of that id in
+    /// `file` must be the held ones, or later ones of the same unit.
+    fn check_retired_keys(&self, file: &[Record]) -> Result<(), OutdatedHopKey> {
+        let revocations = file.iter().filter_map(Record::as_revocation);
+        let revoked_units = BTreeSet::from_iter(revocations.map(|revocation| revocation.key.unit));
+        let mut others = BTreeMap::new();
+        for record in file {
+            if let Record::Certificate(certificate) = record
+                && let unit = certificate.key.unit
+                && (certificate.key.epoch > 0 || revoked_units.contains(&unit))
+            {
+                let start = (self.certificates).partition_point(|held| held.key.unit < unit);
+                let mut held =
+                    (self.certificates[start..].iter()).take_while(|held| held.key.unit == unit);
+                others.extend(
+                    held.find(|held| is_other_unit(certificate, held))
+                        .map(|held| (unit, held)),
+                );
+            }
+        }
+        if others.is_empty() {
+            return Ok(());
+        }
+        let callsigns = list_callsigns(&Vec::from_iter(others.into_values()));
+        Err(OutdatedHopKey::RetiresOtherKeys { callsigns })
     }
 
     fn is_revoked(&self, key: KeyId) -> bool {
@@ -105,12 +135,18 @@ impl RecordSnapshot {
             if holds_hop_key || file_key > Some(key) {
                 continue;
             }
+            let has_earlier_key =
+                (certified_keys.range(KeyId { epoch: 0, ..key }..key).next()).is_some();
             match (entry_kinds[key.unit.to_index()], self.is_revoked(key)) {
                 (None, false) if file_key.or(find_newest_key(&revoked_keys)).is_none() => {
                     omitted.push(newest);
                 }
                 (Some(_), true) => retired.push(newest),
                 (Some(EntryKind::Shared), false) if key.epoch > 0 => retired.push(newest),
+                // The file names the key that the entry is for.
+                (Some(EntryKind::Own), false) if file_key.is_none() && has_earlier_key => {
+                    retired.push(newest)
+                }
                 _ => {}
             }
         }
@@ -124,6 +160,11 @@ impl RecordSnapshot {
             Ok(())
         }
     }
+}
+
+/// Two rotations of one unit under one epoch only conflict, and the node reports that.
+fn is_other_unit(certificate: &Certificate, held: &Certificate) -> bool {
+    certificate.contradicts(held) && (held.key.epoch == 0 || held.callsign != certificate.callsign)
 }
 
 fn list_callsigns(certificates: &[&Arc<Certificate>]) -> String {

@@ -226,11 +226,8 @@ fn merged_copy_issues_a_hop_key_for_exactly_the_current_identities() {
                 Record::HopKey(chunk) => (chunk.epoch == late.hop_key_epoch).then_some(chunk),
                 _ => None,
             });
-        let is_discarded = |identity: &&Identity| {
-            (report.discarded_records).contains(&Record::Certificate(identity.certificate.clone()))
-        };
-        let own_identities = restored.identities.iter().filter(|own| !is_discarded(own));
-        for identity in operator.identities.iter().chain(own_identities) {
+        // Discarded identities too.
+        for identity in operator.identities.iter().chain(&restored.identities) {
             let key = identity.certificate.key;
             let is_current = restored.authority.get_certificate(key.unit)
                 == Ok(&identity.certificate)
@@ -267,4 +264,70 @@ fn merge_takes_the_perimeter_and_refuses_a_gap_in_the_unit_ids() {
         restored.authority.build_roster(),
         operator.authority.build_roster()
     );
+}
+
+#[test]
+fn merge_issues_whatever_the_node_lacks() {
+    for seed in 0..40 {
+        let mut operator = Operator::new(seed, 3);
+        let mut node = Node::new(&operator.authority);
+        (0..1 + seed % 4).for_each(|_| drop(operator.make_random_change()));
+        let report = operator.merge_from(&node).unwrap();
+        assert!(!report.has_new_hop_key, "seed {seed}");
+        node.submit_file(&report.issued_records).unwrap();
+        let [held, expected] = [&node, &Node::new(&operator.authority)].map(|node| {
+            let snapshot = node.build_snapshot();
+            let keys = snapshot
+                .certificates
+                .iter()
+                .map(|certificate| certificate.key);
+            let epochs = BTreeMap::from_iter(keys.map(|key| (key.unit, key.epoch)));
+            (epochs, snapshot.revoked_epochs, snapshot.hop_key_epoch)
+        });
+        assert_eq!(held, expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn change_of_an_id_that_another_unit_has_is_refused_also_in_later_files() {
+    for change in [Operator::rotate_unit, Operator::revoke_unit] {
+        let mut operator = Operator::new(1, 3);
+        let mut restored = operator.copy_authority();
+        operator.enroll_unit();
+        restored.enroll_unit();
+        for file in [change(&mut restored, 3), restored.revoke_unit(1)] {
+            let result = Node::new(&operator.authority).submit_file(&file);
+            assert!(
+                matches!(result, Err(OutdatedHopKey::RetiresOtherKeys { .. })),
+                "{result:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn hop_key_for_the_replaced_key_of_a_unit_with_its_own_entry_is_refused() {
+    // Unit 2 has an entry of its own after a rotation, and after the revocation of unit 3.
+    for (change, unit) in [Operator::rotate_unit, Operator::revoke_unit]
+        .into_iter()
+        .zip([2, 3])
+    {
+        let mut operator = Operator::new(1, 6);
+        change(&mut operator, unit);
+        let mut restored = operator.copy_authority();
+        operator.rotate_unit(2);
+        restored.revoke_unit(5);
+        let result = Node::new(&operator.authority).submit_file(&restored.revoke_unit(5));
+        assert!(
+            matches!(result, Err(OutdatedHopKey::ReachesRetiredKeys { .. })),
+            "{result:?}"
+        );
+    }
+}
+
+#[test]
+fn file_does_not_grow_with_the_rotations_of_a_unit() {
+    let mut operator = Operator::new(1, 3);
+    let lengths = Vec::from_iter((0..5).map(|_| operator.rotate_unit(1).len()));
+    assert_eq!(lengths, [lengths[0]; 5]);
 }

@@ -9,6 +9,7 @@ mod forks;
 mod mesh;
 mod message_model;
 mod messages;
+mod old_authority;
 mod radio;
 mod random_operations;
 mod rejoin;

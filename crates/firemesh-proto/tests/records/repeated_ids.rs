@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use firemesh_log::Authority;
-use firemesh_types::{FeedEvent, UnixMs};
+use firemesh_types::{FeedEvent, MessageBody, UnixMs};
 
 use crate::mesh::{Mesh, Node};
 
@@ -77,4 +77,16 @@ fn other_units_are_on_time_as_soon_as_the_groups_meet() {
         delays_ms.iter().all(|delay_ms| *delay_ms <= DEADLINE_MS),
         "an update is late: {delays_ms:?}"
     );
+}
+
+#[test]
+fn message_under_a_repeated_id_is_not_blamed_on_its_forwarder() {
+    let mut mesh = join_groups(1);
+    let has_conflict = |node: &Node| count_refused_records(node) == 1;
+    assert!(mesh.run_until(90, |nodes| nodes.iter().all(has_conflict)));
+    mesh.run_for(20);
+    let emergency = MessageBody::Emergency { text: "".into() };
+    mesh.send_message(COMMON_UNIT_COUNT, emergency).unwrap();
+    let delay_ms = measure_max_delay_ms(&mut mesh);
+    assert!(delay_ms <= DEADLINE_MS, "{delay_ms} ms");
 }

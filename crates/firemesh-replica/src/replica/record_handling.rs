@@ -1,8 +1,10 @@
 //! Verifies records and proofs, adds them to the replica and applies them.
 
+use std::sync::Arc;
+
 use firemesh_log::{
-    HopKeyChunk, Proof, ProofError, Record, RecordSnapshot, Roster, Scheme, is_certificate,
-    is_message,
+    Certificate, HopKeyChunk, Proof, ProofError, Record, RecordSnapshot, Roster, Scheme,
+    SignedMessage, is_certificate, is_message,
 };
 use firemesh_sync::Collection;
 use firemesh_sync::records::{HeldRecord, compute_proof_id, compute_record_id};
@@ -50,7 +52,11 @@ impl Replica {
             }
         } else if self.records.get(compute_record_id(bytes)).is_none() {
             if is_message(bytes) {
-                return self.add_received_message(now, sender, bytes, outputs);
+                // An honest sender may hold the other certificate of the signer's key (R9).
+                return (self.add_received_message(now, sender, bytes, outputs)).or_else(|error| {
+                    SignedMessage::verify(bytes, &|key| self.refused_certificates.get(&key))
+                        .map_or(Err(error), |_| Ok(()))
+                });
             }
             let record =
                 Record::decode(bytes, self.get_incident()).map_err(|_| RecordError::Invalid)?;
@@ -62,7 +68,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Checks no signature, so that the largest file does not hold up the protocol.
+    /// Checks no signature, so that the largest file does not hold up the protocol. A record that
+    /// contradicts a held one is not spread, because a node that lacks the held one would apply it.
     pub fn add_submitted_record(
         &mut self,
         now: Monotonic,
@@ -75,11 +82,15 @@ impl Replica {
             collection,
             ..
         } = HeldRecord::from_record(record);
-        if self.records.get(id).is_none_or(|held| held.is_refused) && !self.is_certified(record) {
+        let conflict = self.describe_conflict(record);
+        if conflict.is_none() && self.records.get(id).is_none() && !self.is_certified(record) {
             self.insert_record(now, record, outputs);
         }
         if let Record::HopKey(chunk) = record {
             (self.spread).bind_withheld_records(chunk.epoch.max(self.records.get_hop_key_epoch()));
+        }
+        if let Some(description) = conflict {
+            return outputs.push(Output::Feed(FeedEvent::RecordRefused(description)));
         }
         self.spread.unconfirmed_ids.insert(id, collection);
         self.check_hop_key_order(record, &bytes, outputs);
@@ -101,22 +112,29 @@ impl Replica {
     }
 
     /// Returns whether the newest hop key may be wrapped for a revoked or replaced key. An entry does
-    /// not name the key of its unit, so a rotation that is new to this node always counts.
+    /// not name the key of its unit, so a unit's newest certificate counts if it is new to this node.
     fn may_retired_key_unwrap(&self) -> bool {
         let newest_epoch = self.records.get_hop_key_epoch();
         let chunks = (self.records.iter_hop_chunks()).filter(|chunk| chunk.epoch == newest_epoch);
         let chunks = Vec::from_iter(chunks);
         let units = (0..self.directory.get_unit_count() as u16).map(UnitId);
-        let mut newest_keys =
-            units.filter_map(|unit| Some(self.directory.get_certificates(unit).last()?.key));
-        self.spread
-            .new_records
-            .iter()
-            .any(|record| record.collection == Collection::Keys && is_certificate(&record.bytes))
-            || newest_keys.any(|key| match self.directory.get_trust(key) {
-                Trust::Revoked => chunks.iter().any(|chunk| chunk.has_entry(key.unit)),
-                _ => key.epoch > 0 && chunks.iter().any(|chunk| chunk.has_shared_entry(key.unit)),
-            })
+        let mut newest = units.filter_map(|unit| self.directory.get_certificates(unit).last());
+        let is_new = |certificate: &Arc<Certificate>| {
+            let id = compute_record_id(&Record::Certificate(certificate.clone()).encode());
+            (self.spread.new_records.iter()).any(|record| record.id == id)
+        };
+        newest.any(|certificate| {
+            let key = certificate.key;
+            let has_entry = chunks.iter().any(|chunk| chunk.has_entry(key.unit));
+            match self.directory.get_trust(key) {
+                Trust::Revoked => has_entry,
+                _ => {
+                    key.epoch > 0
+                        && (chunks.iter().any(|chunk| chunk.has_shared_entry(key.unit))
+                            || has_entry && is_new(certificate))
+                }
+            }
+        })
     }
 
     pub(super) fn insert_roster_certificates(
@@ -160,8 +178,8 @@ impl Replica {
         match record {
             Record::Certificate(certificate) => {
                 let KeyId { unit, epoch } = certificate.key;
-                let held = self.directory.get_certificate(certificate.key)?;
-                (held != certificate).then(|| {
+                let mut held = self.directory.get_certificates(unit).iter();
+                held.find(|held| certificate.contradicts(held)).map(|held| {
                     let (callsign, held_callsign) = (&certificate.callsign, &held.callsign);
                     format!(
                         "key {epoch} of unit {unit}, for {callsign:?} and for {held_callsign:?}"

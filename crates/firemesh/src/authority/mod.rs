@@ -89,7 +89,7 @@ pub enum AuthorityCommand {
     },
     /// Bring a restored or second copy of the authority up to date from a node.
     ///
-    /// If the mesh needs a new hop key, it issues a record file to submit.
+    /// If the mesh needs a new hop key or lacks a change of this copy, it issues a record file to submit.
     Sync {
         #[command(flatten)]
         target: Target,

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use firemesh_log::{Authority, MergeReport, Record, decode_record_file};
-use firemesh_types::UnitId;
+use firemesh_types::{KeyId, UnitId};
 use jiff::Timestamp;
 
 use super::{Issue, Target, choose_hop_key_time, generate_seed, print_hop_key_time, report_change};
@@ -24,7 +24,7 @@ pub(super) fn sync_authority(
         }
         None => client.get("/v1/records")?,
     };
-    let (mut lines, mut hop_key_time) = (Vec::new(), None);
+    let (mut lines, mut hop_key_time, mut is_mesh_current) = (Vec::new(), None, false);
     target.apply_change(|authority| {
         let records = decode_record_file(&bytes, authority.incident())
             .context("cannot verify the node's records under this authority")?;
@@ -33,6 +33,7 @@ pub(super) fn sync_authority(
             .map(|certificate| certificate.key))
         .filter(|key| authority.is_revoked(*key));
         let revoked_units = revoked_keys.map(|key| key.unit).collect();
+        let own_unit_count = authority.iter_certificates().count();
         let activation_time = choose_hop_key_time(at);
         let report = authority.merge_records(
             &records,
@@ -40,17 +41,79 @@ pub(super) fn sync_authority(
             &generate_seed()?,
         )?;
         lines = describe_merge(authority, &report, &revoked_units);
-        hop_key_time = (!report.issued_records.is_empty()).then_some(activation_time);
+        lines.extend(describe_outdated_rosters(
+            authority,
+            &report,
+            own_unit_count,
+        ));
+        lines.extend(describe_missing_records(authority, &report));
+        hop_key_time = report.has_new_hop_key.then_some(activation_time);
+        is_mesh_current = report.issued_records.is_empty();
         Ok(Issue::from_records(report.issued_records))
     })?;
     lines.iter().for_each(|line| report_change(line));
     match hop_key_time {
         Some(activation_time) => print_hop_key_time(activation_time),
-        None => report_change(
+        None if is_mesh_current => report_change(
             "The authority has every record of the node, and the mesh needs no new hop key.",
         ),
+        None => {
+            report_change("The node lacks changes of this authority until that file is submitted.")
+        }
     }
     Ok(())
+}
+
+fn describe_missing_records(authority: &Authority, report: &MergeReport) -> Vec<String> {
+    let lines = report.issued_records.iter().filter_map(|record| {
+        let (change, unit) = match record {
+            Record::Certificate(certificate) if certificate.key.epoch == 0 => {
+                ("enrolment", certificate.key.unit)
+            }
+            Record::Certificate(certificate) => ("rotation", certificate.key.unit),
+            Record::Revocation(revocation) => ("revocation", revocation.key.unit),
+            Record::HopKey(_) | Record::Perimeter(_) => return None,
+        };
+        let callsign = &authority.get_certificate(unit).ok()?.callsign;
+        Some(format!(
+            "The node lacks the {change} of unit {unit}, {callsign:?}."
+        ))
+    });
+    let perimeter = (report.missing_perimeter_version).map(|version| {
+        format!("The node lacks perimeter version {version}. If it is to apply, submit it, or sign its file again.")
+    });
+    lines.chain(perimeter).collect()
+}
+
+/// A node believes its roster, so one with a discarded key never shows the unit that has that id.
+/// `own_unit_count` is that of the authority before the merge.
+fn describe_outdated_rosters(
+    authority: &Authority,
+    report: &MergeReport,
+    own_unit_count: usize,
+) -> Option<String> {
+    let keys = report
+        .discarded_records
+        .iter()
+        .filter_map(|record| match record {
+            Record::Certificate(certificate) => Some(certificate.key),
+            _ => None,
+        });
+    let keys = BTreeSet::from_iter(keys);
+    let first_unit = keys.iter().find(|key| key.epoch == 0).map(|key| key.unit);
+    let later_units = (authority.iter_certificates().take(own_unit_count)).filter(|certificate| {
+        let key = certificate.key;
+        first_unit.is_some_and(|unit| unit < key.unit) && !keys.contains(&KeyId { epoch: 0, ..key })
+    });
+    let names =
+        String::from_iter(later_units.map(|certificate| format!(" {:?}", certificate.callsign)));
+    (!keys.is_empty()).then(|| {
+        format!(
+            "Each roster.bin that this copy issued with or after a discarded key hides the mesh's unit of that id. \
+             Install the roster.bin from beside the new records.bin on each device that has one, and restart it.{}{names}",
+            if names.is_empty() { "" } else { " These include:" }
+        )
+    })
 }
 
 /// `revoked_units` are those of the authority before the merge.

@@ -99,13 +99,23 @@ fn lost_device_is_revoked_and_replaced() {
     let spare = Identity::decode(&workspace.read_file("spare/0000-e7/identity.key")).unwrap();
     let records = workspace.read_file("ca/issued/1/records.bin");
     let records = decode_record_file(&records, &drone.incident).unwrap();
-    let [Record::Revocation(_), Record::HopKey(chunk)] = &records[..] else {
+    // The certificates are of the revoked unit, and of the one with an entry of its own.
+    let [
+        Record::Certificate(_),
+        Record::Certificate(_),
+        Record::Revocation(_),
+        Record::HopKey(chunk),
+    ] = &records[..]
+    else {
         panic!("unexpected records {records:?}");
     };
     assert_eq!(chunk.activation_ms, 1_893_456_000_000);
     assert_eq!(drone.unwrap_hop_key(chunk), Some(spare.hop_key));
     let roster = Roster::decode(&workspace.read_file("spare/0000-e7/roster.bin")).unwrap();
-    assert_eq!((roster.certificates.len(), roster.records), (3, records));
+    assert_eq!(
+        (roster.certificates.len(), &roster.records[..]),
+        (3, &records[2..])
+    );
     for secret_file in ["ca/authority.key", drone_file] {
         let metadata = fs::metadata(workspace.get_path(secret_file)).unwrap();
         assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
@@ -127,7 +137,12 @@ fn rotation_keeps_the_configuration_and_locks_the_old_identity_out_of_the_new_ho
     });
     let records = workspace.read_file("ca-units/2/records.bin");
     let records = decode_record_file(&records, &new.incident).unwrap();
-    let [Record::Certificate(_), Record::HopKey(chunk)] = &records[..] else {
+    let [
+        Record::Certificate(_),
+        Record::Certificate(_),
+        Record::HopKey(chunk),
+    ] = &records[..]
+    else {
         panic!("unexpected records {records:?}");
     };
     assert_eq!(other.unwrap_hop_key(chunk), Some(new.hop_key));
@@ -443,19 +458,56 @@ fn version_2_identity_and_authority_still_open() {
     let lost = Identity::decode(&workspace.read_file("lost/0004-lost/identity.key")).unwrap();
     let records = workspace.read_file("revocation/records.bin");
     let records = decode_record_file(&records, &identity.incident).unwrap();
-    // The file repeats the revocation and the rotation that the fixture has.
+    // The file repeats the revocation and the rotation that the fixture has, and names each unit's key.
     let [
+        certificates @ ..,
         Record::Revocation(_),
-        Record::Certificate(_),
         Record::Revocation(_),
         Record::HopKey(chunk),
     ] = &records[..]
     else {
         panic!("unexpected records {records:?}");
     };
+    let list_key = |record: &Record| match record {
+        Record::Certificate(certificate) => (certificate.key.unit.0, certificate.key.epoch),
+        _ => panic!("unexpected record {record:?}"),
+    };
+    assert_eq!(
+        Vec::from_iter(certificates.iter().map(list_key)),
+        [(0, 0), (1, 0), (2, 1), (3, 0), (4, 0)]
+    );
     let hop_key = identity.unwrap_hop_key(chunk).unwrap();
     assert_eq!(late.unwrap_hop_key(chunk), Some(hop_key));
     assert_eq!(lost.unwrap_hop_key(chunk), None);
+}
+
+#[test]
+fn sync_names_the_rosters_with_a_discarded_key() {
+    let workspace = Workspace::with_authority();
+    fs::create_dir(workspace.get_path("old")).unwrap();
+    fs::copy(
+        workspace.get_path("ca/authority.key"),
+        workspace.get_path("old/authority.key"),
+    )
+    .unwrap();
+    workspace.write_file("mesh.csv", "E12,crew\n");
+    workspace.write_file("old.csv", "D3,crew\nD4,crew\n");
+    workspace.run_command(0, "authority enroll ca mesh.csv --output mesh");
+    workspace.run_command(0, "authority enroll old old.csv");
+    let text = workspace.run_command(
+        0,
+        "authority sync old --records mesh/records.bin --output synced",
+    );
+    assert!(
+        text.contains("restart it. These include: \"D4\"\n"),
+        "{text}"
+    );
+    let roster = Roster::decode(&workspace.read_file("synced/roster.bin")).unwrap();
+    let callsigns = roster
+        .certificates
+        .iter()
+        .map(|certificate| &certificate.callsign);
+    assert_eq!(Vec::from_iter(callsigns), ["E12", "D4"]);
 }
 
 #[test]
