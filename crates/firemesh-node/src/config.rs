@@ -1,5 +1,7 @@
 //! The node's configuration file.
 
+pub mod checks;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};

@@ -15,6 +15,7 @@ use crate::api;
 use crate::backhaul::BackhaulLink;
 use crate::clock::{read_host_clock, read_monotonic_clock, read_wall_clock_ms};
 use crate::config::NodeConfig;
+use crate::config::checks::check_second_net;
 use crate::credentials::Credentials;
 use crate::device_health::start_health_reports;
 use crate::event_loop::EventLoop;
@@ -33,6 +34,7 @@ use crate::storage::{Archive, DiskObserver, DiskQueue, StateDirectory};
 use crate::submission::start_file_verifier;
 use crate::tracks::Tracks;
 use crate::verifier::Verifier;
+use crate::warning::print_warning;
 use crate::{output, position};
 
 /// A node that has booted. It needs no shutdown, because it is safe to kill at any instant.
@@ -54,6 +56,9 @@ impl Daemon {
             position::FixedPosition::check_kind(credentials.identity.certificate.kind)?;
         }
         let roster = Arc::new(credentials.load_roster(&config.roster_file)?);
+        check_second_net(config, &roster)
+            .into_iter()
+            .for_each(print_warning);
         let mut state = StateDirectory::open_for_incident(
             &config.state_directory,
             &roster,
@@ -95,6 +100,7 @@ impl Daemon {
                 authority_public_key: Some(identity.incident.authority_public_key),
                 tracks: Tracks::with_history(config.state_directory.clone(), Arc::clone(&roster)),
                 stored_max_sequences: picture_file.list_max_sequences(),
+                picture_barrier: picture_file.get_barrier(),
                 ..NodeState::new(identity.certificate.key.unit, identity.incident.slot_ms)
             },
             move |command| command_sender.send_command(command),

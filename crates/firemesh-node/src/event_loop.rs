@@ -465,6 +465,7 @@ impl EventLoop {
                 _ => {}
             }
         }
+        self.picture_file.submit_entries();
         let mut time = Monotonic::default();
         self.handle.update_state(|state| {
             self.feed.iter().for_each(|event| state.apply_event(event));

@@ -16,6 +16,7 @@ use crate::link::LinkHealth;
 use crate::messages::MessageBoard;
 use crate::radio::BroadcastRepeater;
 use crate::source_health::SourceHealth;
+use crate::storage::PictureBarrier;
 use crate::tracks::{TRACK_INTERVAL_MS, Tracks};
 
 /// How far the times of two boots may differ, through the delay of the position source.
@@ -102,6 +103,7 @@ pub struct NodeState {
     pub broadcast_repeater: Option<BroadcastRepeater>,
     /// From the picture file, until each unit is enrolled.
     pub stored_max_sequences: BTreeMap<UnitId, Slot>,
+    pub picture_barrier: PictureBarrier,
     pub(crate) started_at: Monotonic,
     /// The entries of the last boot as they were stored, until they are replaced.
     pub(crate) stored_entries: BTreeMap<UnitId, PictureEntry>,
@@ -136,6 +138,7 @@ impl NodeState {
             heard_airtime_fraction: 0.0,
             broadcast_repeater: None,
             stored_max_sequences: BTreeMap::new(),
+            picture_barrier: PictureBarrier::default(),
             started_at: read_monotonic_clock(),
             stored_entries: BTreeMap::new(),
         }

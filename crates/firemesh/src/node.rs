@@ -7,6 +7,7 @@ use std::sync::Arc;
 use firemesh_harness::rogue;
 use firemesh_harness::run::SyncedImage;
 use firemesh_node::config::NodeConfig;
+use firemesh_node::config::checks::check_password_mode;
 use firemesh_node::daemon::Daemon;
 use firemesh_node::radio::RadioConfig;
 use firemesh_node::storage::DiskObserver;
@@ -26,6 +27,9 @@ pub fn run_node(arguments: NodeArguments) -> anyhow::Result<ExitCode> {
 
 fn run_daemon(arguments: &NodeArguments) -> anyhow::Result<ExitCode> {
     let config = NodeConfig::load(&arguments.config)?;
+    check_password_mode(&arguments.config)
+        .into_iter()
+        .for_each(|problem| print_message(format_args!("warning: {problem}")));
     let protocol = config.protocol;
     let start_protocol = move |boot| protocol.start(boot);
     // Only a node whose radio is the stand-in can be made a rogue.

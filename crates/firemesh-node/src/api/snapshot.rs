@@ -29,7 +29,14 @@ pub(super) struct Snapshot {
 }
 
 impl Snapshot {
+    /// Its entries are in the picture file, so that no restart shows earlier ones.
     pub fn capture(node: &NodeHandle) -> Self {
+        let snapshot = Self::copy_state(node);
+        (node.read_state(|state| state.picture_barrier.clone())).wait_for_writes();
+        snapshot
+    }
+
+    fn copy_state(node: &NodeHandle) -> Self {
         node.read_state(|state| {
             let mut units = Vec::with_capacity(state.units.len());
             units.extend(state.units.iter().flatten().cloned());

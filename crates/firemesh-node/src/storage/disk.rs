@@ -118,7 +118,7 @@ impl Disk {
         self.report_step(DiskStep::DirectorySynced)
     }
 
-    fn report_step(&self, step: DiskStep<'_>) -> io::Result<()> {
+    pub fn report_step(&self, step: DiskStep<'_>) -> io::Result<()> {
         self.observer
             .as_ref()
             .map_or(Ok(()), |observer| observer.observe_step(step))

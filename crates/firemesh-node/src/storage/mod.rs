@@ -9,6 +9,7 @@ mod disk;
 mod incident;
 mod message_log;
 mod picture;
+mod picture_writer;
 mod queue;
 mod reserve;
 mod retired_units;
@@ -30,4 +31,5 @@ pub(crate) use message_log::{
     verify_message_line,
 };
 pub use picture::PictureFile;
+pub use picture_writer::PictureBarrier;
 pub(crate) use queue::{DiskQueue, DiskReply, DiskRequest};

@@ -1,31 +1,26 @@
-//! The picture file: each unit's last shown entry, written before any client can see it.
+//! The picture file: each unit's last shown entry, written before the API shows it.
 //!
-//! The file is memory-mapped, so a write needs no system call and survives the death of the
-//! process. Periodic syncs bound what a power loss undoes.
+//! A write survives the death of the process. Periodic syncs bound what a power loss undoes.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{Ordering, compiler_fence};
 
-use firemesh_types::{PictureEntry, Slot, UnitId};
-use memmap2::MmapMut;
+use firemesh_types::{PictureEntry, Slot, UnitId, UpdateHash};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::disk::Disk;
-use crate::warning::ThrottledWarning;
+use super::picture_writer::{Change, PictureBarrier, PictureWriter};
 
+/// No method but `open` waits for the disk.
 pub struct PictureFile {
-    disk: Arc<Disk>,
+    writer: PictureWriter,
+    changes: Vec<Change>,
     /// Makes the entries of another incident invalid.
     checksum_seed: u64,
-    /// `None` while the file cannot be written.
-    map: Option<MmapMut>,
+    /// Of each unit's entry in the file.
+    hashes: BTreeMap<UnitId, UpdateHash>,
     /// By unit: the highest sequence number that was written, in any boot.
     max_sequences: Vec<Slot>,
-    warning: ThrottledWarning,
 }
 
 pub(super) const PICTURE_FILE_NAME: &str = "picture";
@@ -33,10 +28,10 @@ const VERSION: u8 = 1;
 /// Postcard `(VERSION, entry, max_sequence)` with zero padding.
 const BODY_BYTES: usize = 92;
 /// The body and its checksum.
-const COPY_BYTES: usize = BODY_BYTES + 4;
+pub(super) const COPY_BYTES: usize = BODY_BYTES + 4;
 /// A unit has two copies, so that a kill in the middle of a write leaves one valid.
-const UNIT_BYTES: usize = 2 * COPY_BYTES;
-/// Units enrolled later fit without growing the file on the protocol thread.
+pub(super) const UNIT_BYTES: usize = 2 * COPY_BYTES;
+/// Units enrolled later fit even if the disk is full by then.
 const SPARE_UNIT_COUNT: usize = 128;
 
 impl PictureFile {
@@ -47,27 +42,37 @@ impl PictureFile {
         unit_count: usize,
     ) -> (Self, Vec<PictureEntry>) {
         let checksum_seed = xxh3_64(authority_public_key);
-        let (entries, max_sequences): (Vec<_>, Vec<_>) =
-            (disk.read_boot_file(PICTURE_FILE_NAME).chunks(UNIT_BYTES))
-                .filter_map(|copies| decode_copies(copies, checksum_seed))
-                .collect();
+        let bytes = disk.read_boot_file(PICTURE_FILE_NAME);
+        let (entries, max_sequences): (Vec<_>, Vec<_>) = (bytes.chunks(UNIT_BYTES))
+            .filter_map(|copies| decode_copies(copies, checksum_seed))
+            .collect();
         let mut file = Self {
-            disk,
+            writer: PictureWriter::start(disk, bytes, (unit_count + SPARE_UNIT_COUNT) * UNIT_BYTES),
+            changes: Vec::new(),
             checksum_seed,
-            map: None,
+            hashes: (entries.iter().map(|entry| (entry.key.unit, entry.hash))).collect(),
             max_sequences: Vec::new(),
-            warning: ThrottledWarning::default(),
         };
         for (entry, max_sequence) in std::iter::zip(&entries, max_sequences) {
             file.raise_max_sequence(entry.key.unit, max_sequence);
         }
-        file.grow_map(unit_count);
         (file, entries)
     }
 
     /// Returns the highest sequence number of each unit. A time correction can leave its entry below that.
     pub fn list_max_sequences(&self) -> BTreeMap<UnitId, Slot> {
         std::iter::zip((0..).map(UnitId), self.max_sequences.iter().copied()).collect()
+    }
+
+    pub fn get_barrier(&self) -> PictureBarrier {
+        self.writer.barrier.clone()
+    }
+
+    /// Hands the entries since the last call to the writing thread.
+    pub fn submit_entries(&mut self) {
+        if !self.changes.is_empty() {
+            self.writer.submit_changes(self.changes.drain(..));
+        }
     }
 
     pub fn write_entry(&mut self, entry: &PictureEntry) {
@@ -78,29 +83,16 @@ impl PictureFile {
     /// Takes a flagged entry, which shows no sequence number. One that the file has is not written
     /// again, because each boot moves it with the time by itself.
     pub fn write_restored_entry(&mut self, entry: &PictureEntry) {
-        let start = entry.key.unit.to_index() * UNIT_BYTES;
-        let stored = (self.map.as_ref())
-            .and_then(|map| map.get(start..start + UNIT_BYTES))
-            .and_then(|copies| decode_copies(copies, self.checksum_seed));
-        if stored.is_none_or(|(stored, _)| stored.hash != entry.hash) {
+        if self.hashes.get(&entry.key.unit) != Some(&entry.hash) {
             let max_sequence = self.raise_max_sequence(entry.key.unit, 0);
             self.write_copies(entry, max_sequence);
         }
     }
 
     fn write_copies(&mut self, entry: &PictureEntry, max_sequence: Slot) {
-        let index = entry.key.unit.to_index();
-        let range = index * UNIT_BYTES..(index + 1) * UNIT_BYTES;
-        if self.map.as_ref().is_some_and(|map| map.len() < range.end) {
-            self.grow_map(index + 1);
-        }
-        if let Some(map) = &mut self.map {
-            let copy = encode_copy(entry, max_sequence, self.checksum_seed);
-            for destination in map[range].chunks_mut(COPY_BYTES) {
-                destination.copy_from_slice(&copy);
-                compiler_fence(Ordering::SeqCst);
-            }
-        }
+        let copy = encode_copy(entry, max_sequence, self.checksum_seed);
+        self.changes.push((entry.key.unit.to_index(), copy));
+        self.hashes.insert(entry.key.unit, entry.hash);
     }
 
     fn raise_max_sequence(&mut self, unit: UnitId, sequence: Slot) -> Slot {
@@ -111,27 +103,12 @@ impl PictureFile {
         self.max_sequences[index] = self.max_sequences[index].max(sequence);
         self.max_sequences[index]
     }
-
-    fn grow_map(&mut self, unit_count: usize) {
-        self.map = map_file(&self.disk, (unit_count + SPARE_UNIT_COUNT) * UNIT_BYTES)
-            .inspect_err(|error| {
-                (self.warning).print(format_args!("state file {PICTURE_FILE_NAME}: {error}"));
-            })
-            .ok();
-    }
 }
 
-#[expect(unsafe_code, reason = "every file mapping is unsafe")]
-fn map_file(disk: &Disk, min_length: usize) -> io::Result<MmapMut> {
-    if !disk.path.join(PICTURE_FILE_NAME).exists() {
-        disk.replace_file(PICTURE_FILE_NAME, &[])?;
+impl Drop for PictureFile {
+    fn drop(&mut self) {
+        self.submit_entries();
     }
-    let file = disk.open_file(PICTURE_FILE_NAME, File::options().read(true))?;
-    let length = file.metadata()?.len();
-    // Written zeros reserve the blocks. A store into a hole on a full disk would raise SIGBUS.
-    file.write_all_at(&vec![0; min_length.saturating_sub(length as usize)], length)?;
-    // SAFETY: `disk` holds the directory's exclusive lock, and only this map changes the file.
-    unsafe { MmapMut::map_mut(&file) }
 }
 
 fn encode_copy(entry: &PictureEntry, max_sequence: Slot, checksum_seed: u64) -> [u8; COPY_BYTES] {
@@ -160,13 +137,14 @@ fn compute_checksum(body: &[u8], checksum_seed: u64) -> [u8; 4] {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
     use std::path::Path;
+    use std::sync::{Mutex, mpsc};
+    use std::{fs, io};
 
     use firemesh_types::{Fix, KeyId, MAX_UNIT_COUNT, Report, Suspicion, Trust};
 
     use super::*;
-    use crate::storage::StateDirectory;
+    use crate::storage::{DiskObserver, DiskStep, StateDirectory};
 
     /// Every other field has its longest encoding.
     fn create_entry(unit_index: usize, sequence: Slot) -> PictureEntry {
@@ -229,6 +207,47 @@ mod tests {
         let (file, entries) = open_picture(directory.path(), 1);
         assert_eq!(entries, [create_entry(1, 9)]);
         assert_eq!(file.list_max_sequences()[&UnitId(1)], 0);
+    }
+
+    /// Each write of the picture waits for its result.
+    struct FrozenDisk(Mutex<mpsc::Receiver<io::Result<()>>>, mpsc::Sender<()>);
+
+    impl DiskObserver for FrozenDisk {
+        fn observe_step(&self, step: DiskStep<'_>) -> io::Result<()> {
+            if step != DiskStep::Written(PICTURE_FILE_NAME) {
+                return Ok(());
+            }
+            let _ = self.1.send(());
+            self.0.lock().unwrap().recv().unwrap_or(Ok(()))
+        }
+    }
+
+    #[test]
+    fn frozen_or_full_disk_holds_up_no_entry_and_gets_the_last_ones_afterwards() {
+        let directory = tempfile::tempdir().unwrap();
+        let ((results, receiver), (sender, writes)) = (mpsc::channel(), mpsc::channel());
+        results.send(Ok(())).unwrap();
+        let observer = Arc::new(FrozenDisk(Mutex::new(receiver), sender));
+        let state = StateDirectory::open(directory.path(), Some(observer)).unwrap();
+        let mut file = state.directory.open_picture(&[1; 32], 2).0;
+        for sequence in 0..100 {
+            file.write_entry(&create_entry(sequence as usize % 2, sequence));
+            file.submit_entries();
+            file.get_barrier().wait_for_writes();
+        }
+        results
+            .send(Err(io::ErrorKind::StorageFull.into()))
+            .unwrap();
+        drop(results);
+        // The first write made room for the units, and the third repeats the failed second.
+        (0..3).for_each(|_| {
+            writes
+                .recv_timeout(std::time::Duration::from_secs(60))
+                .unwrap()
+        });
+        drop((file, state));
+        let expected = [create_entry(0, 98), create_entry(1, 99)];
+        assert_eq!(open_picture(directory.path(), 1).1, expected);
     }
 
     #[test]

@@ -113,7 +113,8 @@ impl Issue {
             fs::hard_link(&roster_file, unit_directory.join(ROSTER_FILE_NAME))?;
             write_file(&identity_file, &identity.encode(), SECRET_MODE)?;
             if let Some(node_config) = self.configs.get_text(identity.certificate.kind) {
-                write_file(&config_file, node_config.as_bytes(), PUBLIC_MODE)?;
+                // It may hold a TAK Server's password.
+                write_file(&config_file, node_config.as_bytes(), SECRET_MODE)?;
             }
             sync_directory(&unit_directory)?;
         }
