@@ -146,3 +146,68 @@ fn retired_key_signs_on_duty_and_no_stand_down() {
     });
     assert_eq!(results, [true, false]);
 }
+
+/// The known issue "Messages of a retired key at a node that was away".
+#[test]
+#[should_panic(expected = "the newcomer lacks it")]
+fn order_of_a_replaced_key_reaches_a_newcomer() {
+    let fleet = Fleet::enroll();
+    let order = fleet.send_order(COMMAND, 0);
+    assert_reaches_newcomer(fleet, &order);
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "the newcomer lacks it")]
+fn withdrawal_of_a_hazard_by_a_replaced_key_reaches_a_newcomer() {
+    let fleet = Fleet::enroll();
+    let zone = fleet.sign(COMMAND, 0, create_zone(ZoneKind::DropZone, 1000));
+    let withdrawal = fleet.cancel(COMMAND, &zone);
+    assert_reaches_newcomer(fleet, &withdrawal);
+}
+
+/// Only a crew holds command's `message` when that key is replaced.
+fn assert_reaches_newcomer(mut fleet: Fleet, message: &SignedMessage) {
+    let (mut holder, mut author) = (fleet.start_node(), MessageAuthor::new([0; 32]));
+    assert!(holder.merge(message));
+    rotate_key(&mut fleet, COMMAND);
+    for _ in 0..20 {
+        holder.now = holder.now + Duration::from_secs(1);
+        refresh_trust(&fleet, &mut holder);
+        holder.run_author(&fleet, |store, signatory| {
+            author.repeat_retired(store, signatory)
+        });
+    }
+    let mut newcomer = fleet.start_node();
+    exchange_messages(&mut holder, &mut newcomer);
+    let is_shown = (newcomer.store.take_changes().iter()).any(
+        |change| matches!(change, MessageChange::Shown(shown, _) if shown.message.id == get_id(message)),
+    );
+    assert!(is_shown, "the newcomer lacks it");
+}
+
+/// The known issue "A thief's withdrawal of the stolen post's own hazard zones".
+#[test]
+#[should_panic(expected = "the withdrawal has gained trust")]
+fn command_repeats_no_withdrawal_of_a_revoked_keys_own_hazard() {
+    let mut fleet = Fleet::enroll();
+    let zone = fleet.sign(COMMAND, 0, create_zone(ZoneKind::NoFlyZone, 1000));
+    let (mut node, mut author) = (fleet.start_node(), MessageAuthor::new([0; 32]));
+    assert!(node.merge(&fleet.cancel(COMMAND, &zone)));
+    fleet.revoke(COMMAND);
+    refresh_trust(&fleet, &mut node);
+    node.run_author(&fleet, |store, signatory| {
+        let identity = &fleet.identities[1];
+        author.repeat_retired(
+            store,
+            Signatory {
+                identity,
+                ..signatory
+            },
+        );
+    });
+    assert!(
+        author.take_signed_messages().is_empty(),
+        "the withdrawal has gained trust"
+    );
+}
