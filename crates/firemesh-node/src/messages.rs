@@ -239,6 +239,11 @@ impl MessageBoard {
         get_division(credible.max_by_key(|shown| get_precedence(shown))?)
     }
 
+    /// Returns whether a compromised key, which `get_assigned_division` ignores, has assigned `unit` last.
+    pub(crate) fn is_division_disputed(&self, unit: UnitId) -> bool {
+        (self.find_latest(Topic::Division(unit))).is_some_and(|shown| shown.trust.is_compromised())
+    }
+
     /// Returns every division that `unit` may be in: its last under a trusted key, or else `certified_division`,
     /// and each later one under a retired key, which may be command's or a thief's.
     pub(crate) fn list_possible_divisions<'a>(

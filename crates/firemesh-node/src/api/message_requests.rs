@@ -75,6 +75,7 @@ pub(super) struct EmptyRequest {}
 /// Which units a division's name selects. They differ after the retirement of a key that has assigned one.
 #[derive(Clone, Copy)]
 enum Membership {
+    /// Without the units that a compromised key has moved, since those may work elsewhere.
     Shown,
     /// For a message that no unit of the division may miss.
     Possible,
@@ -325,6 +326,7 @@ fn select_units(
     for unit in &snapshot.units {
         let (board, id) = (&snapshot.messages, unit.profile.unit);
         let unit_divisions = match membership {
+            Membership::Shown if board.is_division_disputed(id) => Vec::new(),
             Membership::Shown => Vec::from_iter(unit.get_division(board)),
             Membership::Possible => unit.list_possible_divisions(board),
         };
