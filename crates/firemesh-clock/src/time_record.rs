@@ -1,6 +1,8 @@
 //! The time under which a node has stored its updates, and their age offsets. It precedes the file of
 //! silent heads, so one write replaces both.
 
+use std::ops::Range;
+
 use firemesh_types::{KeyId, Monotonic, PictureEntry, Slot, TimeBase, UnitId, UnixMs, UpdateHash};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +37,10 @@ pub struct TimeRecord {
     pub steps_back: Vec<(Slot, AgeOffset)>,
     /// For the picture's entries whose runs name one.
     pub max_used_slots: Vec<(KeyId, Slot)>,
+    /// The slots through which the node has run between its jumps. The last range is still open.
+    /// They follow the other fields, so 0.5.0 ignores them, and its records have none.
+    #[serde(skip)]
+    pub passed_slots: Vec<Range<Slot>>,
 }
 
 /// The body of `SHIFT_VERSION`, in which each entry has its signed slot less a shift.
@@ -58,7 +64,13 @@ impl TimeRecord {
             offsets: Vec::new(),
             steps_back: Vec::new(),
             max_used_slots: Vec::new(),
+            passed_slots: Vec::new(),
         }
+    }
+
+    /// Returns the latest time that the boot which made the record can have reached under it.
+    pub fn get_max_time_ms(&self) -> UnixMs {
+        self.time_ms.saturating_add(MAX_AGE_MS as i64)
     }
 
     /// Returns the record of a file of silent heads, if it has an intact one, and the rest of the file.
@@ -77,7 +89,12 @@ impl TimeRecord {
             let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
             let record = match version {
                 _ if !blake3::hash(body).as_bytes().starts_with(checksum) => None,
-                VERSION => postcard::from_bytes(body).ok(),
+                VERSION => postcard::take_from_bytes(body)
+                    .ok()
+                    .map(|(record, rest)| Self {
+                        passed_slots: postcard::from_bytes(rest).unwrap_or_default(),
+                        ..record
+                    }),
                 _ => (postcard::from_bytes(body).ok())
                     .map(|record| Self::migrate_record(record, entries, slot_ms)),
             };
@@ -101,6 +118,7 @@ impl TimeRecord {
             time_ms: record.time_ms,
             offsets: offsets.collect(),
             max_used_slots: Vec::new(),
+            passed_slots: Vec::new(),
             steps_back: Vec::from_iter(
                 record
                     .last_step
@@ -110,7 +128,8 @@ impl TimeRecord {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let body = postcard::to_allocvec(self).expect("every field can be serialized");
+        let body = postcard::to_allocvec(&(self, &self.passed_slots))
+            .expect("every field can be serialized");
         let (length, hash) = ((body.len() as u32).to_le_bytes(), blake3::hash(&body));
         let checksum = &hash.as_bytes()[..CHECKSUM_BYTES];
         [&[VERSION], &length[..], checksum, &body].concat()
@@ -154,6 +173,7 @@ mod tests {
         };
         let mut record = TimeRecord::new(host_clock, base, Monotonic::default());
         record.offsets.push(((UnitId(3), 6), AgeOffset::default()));
+        record.passed_slots.extend([3..9, 1..1]);
         let heads = &[2, 1, 0, 9][..];
         let file = [&record.encode(), heads].concat();
         assert_eq!(TimeRecord::split_file(heads, &[], 500), (None, heads));

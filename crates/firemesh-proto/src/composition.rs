@@ -43,6 +43,7 @@ pub fn handle_replica_input(context: &mut NodeState, now: Monotonic, input: &Inp
             monotonic_id,
             wall_clock_ms,
         } => replica.set_host_clock(now, monotonic_id, wall_clock_ms),
+        Input::CounterLost => replica.clock.require_witness(),
         Input::FixedPosition(position) => replica.own_log.set_fixed_position(position),
         Input::Stored { file, is_durable } => replica.handle_store_result(now, file, is_durable),
         Input::Record(bytes) => {

@@ -107,6 +107,8 @@ pub enum Input<'a> {
         /// The longest time from an epoch to its arrival. `None` allows for a slow serial line.
         max_delay: Option<Duration>,
     },
+    /// Before the first poll: the key has signed, and `StoredState::counter` lacks those slots.
+    CounterLost,
     /// A repeater's configured position, before the first poll. A receiver then gives only the time.
     FixedPosition(GnssFix),
     /// The host's clocks, before the first poll and then every few seconds. Without it, the node

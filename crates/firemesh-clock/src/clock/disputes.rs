@@ -21,6 +21,9 @@ const MAX_OUTVOTED_COUNT: usize = 16;
 const MAX_QUEUE_DELAY_MICROS: i64 = 60_000_000;
 /// A frame that is this late shows the drift of a node that has had no recent answer.
 const MAX_HOLDOVER_DELAY_MICROS: i64 = 1_000_000;
+/// A node that has lost its counter signs without a witness from this uptime on. It then repeats no slot
+/// unless its time is further behind. A receiver that lacks the leap seconds errs by 18 s.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// Stale frames must arrive for this long, and no unit agree, to be a conflict.
 const CONFLICT_DELAY: Duration = Duration::from_secs(3);
 const CONFLICT_MEMORY: Duration = Duration::from_secs(10);
@@ -28,6 +31,8 @@ const CONFLICT_MEMORY: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct Disputes {
     is_outvoted: bool,
+    /// Earlier boots have signed unknown slots, and no other unit has confirmed the time yet.
+    awaits_witness: bool,
     /// Most units have a time that is too far from the node's for their frames to be taken.
     is_in_minority: bool,
     /// Frames have another time, which may be a replay's or the majority's.
@@ -41,10 +46,15 @@ pub(super) struct Disputes {
 }
 
 impl Clock {
-    /// Returns whether the neighbours have another time. The node then signs nothing, since nobody
-    /// would accept it, and the slots would be lost or may have been signed before.
+    /// Returns whether the neighbours have another time, or have yet to witness the node's. It then signs
+    /// nothing, since nobody would accept it, and the slots would be lost or may have been signed before.
     pub fn is_outvoted(&self) -> bool {
-        self.disputes.is_outvoted
+        self.disputes.is_outvoted || self.disputes.awaits_witness
+    }
+
+    /// Call it at boot if the node has signed before, and has lost the record of those slots.
+    pub fn require_witness(&mut self) {
+        self.disputes.awaits_witness = true;
     }
 
     /// Returns whether the time is outvoted, or may be by the end of the hop key check.
@@ -179,6 +189,10 @@ impl Clock {
         let Some(micros) = self.base.map(|base| base.offset_micros) else {
             return;
         };
+        if self.disputes.awaits_witness {
+            self.disputes.awaits_witness = self.find_neighbour_lead_ms(now) != Some(0)
+                && self.get_uptime(now) < WITNESS_TIMEOUT;
+        }
         let is_confirmed = is_same_time(micros, self.wall_micros)
             || abandoned.is_some_and(|base| supports(self.wall_micros, micros, base.offset_micros))
             || (self.neighbours.iter_answers()).any(|(_, answer)| {

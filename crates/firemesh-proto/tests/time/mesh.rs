@@ -183,6 +183,12 @@ impl Mesh {
         self.nodes[index].handle_input(now, Input::FixedPosition(position));
     }
 
+    /// Call it after `start_node`, as the daemon does if it finds that the key has signed before.
+    pub fn report_lost_counter(&mut self, index: usize) {
+        let now = self.get_now();
+        self.nodes[index].handle_input(now, Input::CounterLost);
+    }
+
     pub fn kill_node(&mut self, index: usize) {
         self.nodes[index].protocol = None;
         self.nodes[index].outputs.clear();

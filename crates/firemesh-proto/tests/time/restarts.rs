@@ -479,3 +479,60 @@ fn further_power_cycles_add_nothing_to_the_shift_of_a_step_back() {
     let mesh = end_step_back_during_a_power_cycle(4);
     mesh.assert_age_is_true(0, 3, 60_000 + TOLERANCE_MS);
 }
+
+#[test]
+fn recording_of_a_time_that_was_ahead_is_not_shown_after_a_restart() {
+    for is_corrected_between_boots in [false, true] {
+        let mut mesh = Mesh::start(2, |nodes| {
+            (nodes.iter_mut()).for_each(|node| node.receiver_error_ms = 60_000);
+            nodes[0].picture_file = Some(BTreeMap::new());
+        });
+        mesh.start_node(0);
+        mesh.run_for(10);
+        set_errors(&mut mesh, 0);
+        if is_corrected_between_boots {
+            mesh.start_node(0);
+        }
+        mesh.run_for(20);
+        mesh.kill_node(1);
+        mesh.run_for(8);
+        mesh.start_node(0);
+        mesh.run_for(8);
+        let age_ms = mesh.get_true_age_ms(0, 1).unwrap() - mesh.now_ms;
+        mesh.check_for(25, |mesh| {
+            mesh.replay_frames(0, &[1], 60_000);
+            assert_eq!(
+                mesh.get_true_age_ms(0, 1),
+                Some(age_ms + mesh.now_ms),
+                "a replay is shown"
+            );
+        });
+    }
+}
+
+#[test]
+fn lone_node_that_knows_of_its_lost_counter_signs_no_slot_twice() {
+    let mut mesh = Mesh::start(1, |_| {});
+    mesh.run_for(50);
+    mesh.nodes[0].files.clear();
+    mesh.nodes[0].receiver_error_ms = -55_000;
+    mesh.start_node(0);
+    mesh.report_lost_counter(0);
+    mesh.run_for(63);
+    assert_eq!(mesh.nodes[0].repeated_slot_count, 0);
+    mesh.assert_live(&[0], 2000);
+}
+
+#[test]
+fn nodes_that_have_lost_their_counters_witness_each_other() {
+    for lost_count in [1, 2] {
+        let mut mesh = Mesh::start(2, |_| {});
+        for index in 0..lost_count {
+            mesh.nodes[index].files.clear();
+            mesh.start_node(index);
+            mesh.report_lost_counter(index);
+        }
+        mesh.run_for(6);
+        mesh.assert_live(&[0, 1], 3000);
+    }
+}

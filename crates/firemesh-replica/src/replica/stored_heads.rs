@@ -20,7 +20,7 @@ pub(super) struct StoredHeads {
     items: BTreeMap<Arc<[u8]>, StoredItem>,
     has_read_history: bool,
     /// The two parts of the file, as last stored.
-    record: Option<TimeRecord>,
+    pub record: Option<TimeRecord>,
     file_items: BTreeSet<Arc<[u8]>>,
     /// The node's time has jumped, or a signer's.
     is_store_due: bool,
@@ -53,6 +53,7 @@ impl Replica {
         if let Some(record) = &record {
             (record.offsets.iter()).for_each(|(id, offset)| offsets.add_offset(*id, *offset));
             self.steps_back.clone_from(&record.steps_back);
+            self.passed_slots.clone_from(&record.passed_slots);
             self.picture
                 .max_used_slots
                 .extend(record.max_used_slots.iter().copied());
@@ -178,6 +179,7 @@ impl Replica {
         if let Some(record) = &mut record {
             record.offsets = self.picture.age_offsets.list_offsets();
             record.steps_back.clone_from(&self.steps_back);
+            record.passed_slots.clone_from(&self.passed_slots);
             record.max_used_slots = max_used_slots;
         }
         stored.is_store_due = false;

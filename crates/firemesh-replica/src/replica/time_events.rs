@@ -93,18 +93,30 @@ impl Replica {
         }
     }
 
-    fn apply_jump(&mut self, now: Monotonic, change: TimeChange, outputs: &mut Vec<Output>) {
-        let slot = self.get_incident().to_slot(change.now_ms);
-        if let Some((range, step_ms)) = self.passed_slots.last_mut().zip(change.step_ms) {
+    /// Closes the open range of `passed_slots` at a jump, also at one between two boots, and opens the next.
+    fn record_passed_slots(&mut self, change: TimeChange) {
+        let incident = &self.identity.incident;
+        let abandoned_ms = match (change.step_ms, change.age_step) {
+            (Some(step_ms), _) => Some(change.now_ms - step_ms),
+            (None, step) => (step.zip(self.stored_heads.record.as_ref())).map(|(step, record)| {
+                (change.now_ms.saturating_add(step.back_ms)).min(record.get_max_time_ms())
+            }),
+        };
+        if let Some(range) = self.passed_slots.last_mut() {
+            let Some(abandoned_ms) = abandoned_ms else {
+                return;
+            };
             // A neighbour's time may have been ahead of the node's.
-            range.end = self
-                .identity
-                .incident
-                .to_slot(change.now_ms - step_ms + LIVE_MS);
+            range.end = incident.to_slot(abandoned_ms.saturating_add(LIVE_MS));
         }
         (self.passed_slots).drain(..self.passed_slots.len().saturating_sub(MAX_STEP_COUNT));
-        let first_slot = self.get_incident().to_slot(change.now_ms - LIVE_MS);
+        let first_slot = incident.to_slot(change.now_ms - LIVE_MS);
         self.passed_slots.push(first_slot..first_slot);
+    }
+
+    fn apply_jump(&mut self, now: Monotonic, change: TimeChange, outputs: &mut Vec<Output>) {
+        let slot = self.get_incident().to_slot(change.now_ms);
+        self.record_passed_slots(change);
         // The signer still never reuses the slots that it has signed.
         if change.has_stepped_back && change.step_ms.is_some() {
             self.own_log.abandon_future();
