@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use arbitrary::Arbitrary;
+use firemesh_dissemination::wire::item::{NoticeKind, encode_notice};
 use firemesh_fuzz::fleet::{FIRST_SLOT, FLEET, START_MS};
 use firemesh_fuzz::patch::{Patch, apply_patches, select_element};
 use firemesh_fuzz::runs::RunPlan;
@@ -29,6 +30,7 @@ enum Template {
     },
     Status(i64, Option<i64>, u64, bool, Option<(i64, u16, u8)>),
     Hello,
+    Notice(u64, Vec<u8>),
 }
 
 fn encode_message(template: &Template) -> Option<Arc<[u8]>> {
@@ -61,8 +63,13 @@ fn encode_message(template: &Template) -> Option<Arc<[u8]>> {
                 processed_count,
                 has_sent_heads,
                 time,
+                held_slot: processed_count,
             })
             .encode()
+        }
+        Template::Notice(slot, ref content) => {
+            let item = encode_notice(&FLEET.rogues[0], slot, NoticeKind::NoTime, content);
+            BackhaulMessage::Notice(&item).encode()
         }
         Template::Hello => BackhaulMessage::Hello {
             certificate: &Record::Certificate(FLEET.rogues[0].certificate.clone()).encode(),

@@ -163,14 +163,11 @@ pub fn add_record_from(
 ) -> Result<(), RecordError> {
     let (replica, now) = (&mut context.replica, context.time.now);
     let refused_count = replica.refused_certificates.len();
-    replica.add_held_record(
-        now,
-        sender,
-        is_proof,
-        bytes,
-        &mut context.rng,
-        &mut context.outputs,
-    )?;
+    let (rng, outputs) = (&mut context.rng, &mut context.outputs);
+    match replica.add_held_record(now, sender, is_proof, bytes, rng, outputs) {
+        Err(RecordError::Invalid) if has_refused_signer(replica, is_proof, bytes) => return Ok(()),
+        result => result?,
+    }
     // A blamed sender may have verified its bundle with this certificate.
     if replica.refused_certificates.len() > refused_count {
         context.link.clear_ignored_senders();
@@ -178,6 +175,18 @@ pub fn add_record_from(
     replica.spread.confirm_record(compute_record_id(bytes));
     context.schedule_hop_keys();
     Ok(())
+}
+
+/// Returns whether `bytes` are valid at a node that trusts the certificates which this one has refused.
+fn has_refused_signer(replica: &firemesh_replica::Replica, is_proof: bool, bytes: &[u8]) -> bool {
+    let refused = &replica.refused_certificates;
+    let resolve = |key| (refused.get(&key)).or(replica.directory.get_certificate(key));
+    match is_proof {
+        true => firemesh_log::Proof::peek_key(bytes).is_some_and(|key| refused.contains_key(&key)),
+        false => {
+            !refused.is_empty() && firemesh_log::SignedMessage::verify(bytes, &resolve).is_ok()
+        }
+    }
 }
 
 /// Marks `key` if the encoded bundles prove that it lied. Returns whether it is marked.

@@ -687,6 +687,12 @@ impl RotatingNode {
             self.replica_due = self.context.time.now;
         }
         let context = &mut self.context;
+        if let Some(gateway) = &mut self.gateway {
+            for item in gateway.take_notices() {
+                (self.fork_audit).import_notice(&mut context.narrow(), item, gateway.has_radio());
+            }
+            gateway.export_notices(&context.narrow(), &self.fork_audit.no_time_notices);
+        }
         while let Some((ticket, is_clear)) = context.link.radio.take_outcome(context.now_ms) {
             match ticket {
                 Ticket::Uplink => self.origin.handle_outcome(&mut context.narrow(), is_clear),
@@ -736,7 +742,8 @@ impl RotatingNode {
             &mut self.collector,
         );
         self.time_challenger.poll(&mut context.narrow());
-        self.reachability.poll(&context.narrow());
+        self.reachability
+            .poll(&context.narrow(), self.gateway.is_some());
         self.tasks_due_ms = context.timer.wake_ms;
     }
 }
@@ -840,7 +847,7 @@ impl Protocol for RotatingNode {
                     Err(reason) => context.link.drops.count(reason),
                 }
                 if context.link.hop_schedule.is_on_wrong_key()
-                    || !context.replica.clock.has_gnss_time()
+                    || !context.replica.clock.has_working_receiver()
                 {
                     self.replica_due = now;
                 }
@@ -964,8 +971,10 @@ impl Protocol for RotatingNode {
             }),
             has_unreadable_traffic: (self.contact)
                 .has_only_unreadable_traffic((now.micros / 1000) as Ms),
-            is_unheard: self.reachability.is_unheard(context)
-                && !self.gateway.as_ref().is_some_and(Gateway::has_peer),
+            is_unheard: self.reachability.is_unheard(
+                context,
+                self.gateway.as_ref().map_or(0, Gateway::find_held_slot),
+            ),
             backhaul: (self.gateway.as_ref()).map(|gateway| gateway.get_status(context.now_ms)),
             no_time_ages_ms: self.fork_audit.no_time_notices.list_ages_ms(context),
             has_withheld_position: self.acceptance.catch_up.has_withheld_head(context),

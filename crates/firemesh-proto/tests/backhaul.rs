@@ -3,6 +3,9 @@
 #[path = "backhaul/refusals.rs"]
 mod refusals;
 
+#[path = "backhaul/honest_peers.rs"]
+mod honest_peers;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -150,6 +153,7 @@ impl Hub {
             processed_count,
             has_sent_heads: true,
             time: None,
+            held_slot: 0,
         };
         self.receive_message(peer, BackhaulMessage::Status(status));
     }

@@ -22,7 +22,7 @@ pub struct Handshake {
 /// What the first message of an authentic peer says.
 pub enum Greeting {
     Trusted(Arc<Certificate>),
-    /// Of a dialer whose key the node does not trust.
+    /// Of a peer whose key the node does not trust.
     Untrusted(KeyId),
     /// Of a trusted acceptor that does not trust the node's key.
     Refusal,
@@ -78,9 +78,7 @@ impl Handshake {
         match is_trusted(context, &certificate) {
             true if is_refusal => Ok(Greeting::Refusal),
             true => Ok(Greeting::Trusted(certificate)),
-            false if !self.is_dialer && !self.is_internal => {
-                Ok(Greeting::Untrusted(certificate.key))
-            }
+            false if !self.is_internal => Ok(Greeting::Untrusted(certificate.key)),
             false => Err(CloseReason::KeyNotTrusted),
         }
     }

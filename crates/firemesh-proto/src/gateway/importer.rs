@@ -46,7 +46,14 @@ pub struct Importer {
 impl Importer {
     pub fn add_item(&mut self, context: &Context, arrival: Arrival, item: &[u8]) {
         let decoded = match item.first() {
-            Some(&BUNDLE) => context.decode_bundle(split_bundle_item(item).1),
+            Some(&BUNDLE) => {
+                let encoded = split_bundle_item(item).1;
+                (context.decode_bundle(encoded)).or_else(|error| {
+                    context
+                        .decode_with_refused_certificates(encoded)
+                        .ok_or(error)
+                })
+            }
             _ => Err(CodecError::Malformed),
         };
         let outcome = match decoded {
@@ -115,11 +122,23 @@ impl Importer {
         mut handle_accepted: impl FnMut(&mut Context, &mut Acceptance, ConnectionId),
     ) {
         for ((arrival, item), verdict) in self.verifying.drain(..).zip(verdicts) {
-            let Ok(bundle) = verdict else {
-                self.outcomes.push((arrival, Outcome::Invalid));
-                continue;
+            let bundle = match verdict {
+                Ok(bundle) => bundle,
+                Err(bundle) => {
+                    // The next verdict shows whether the peer has verified it with a refused certificate.
+                    let encoded = split_bundle_item(&item.bytes).1;
+                    match context.decode_with_refused_certificates(encoded) {
+                        Some(other) if !context.has_refused_certificate(&bundle) => {
+                            self.pending.push((arrival, item, other))
+                        }
+                        _ => self.outcomes.push((arrival, Outcome::Invalid)),
+                    }
+                    continue;
+                }
             };
-            if !split_bundle_item(&item.bytes).0.is_empty() {
+            if context.has_refused_certificate(&bundle) {
+                tracing::debug!("a bundle has a member whose certificate is refused");
+            } else if !split_bundle_item(&item.bytes).0.is_empty() {
                 accept_wrapped_bundle(
                     &mut context.narrow(),
                     &mut acceptance.catch_up,

@@ -40,6 +40,7 @@ use crate::Output;
 use crate::composition::{add_record, update_time};
 use crate::parameters::FRAME_AGE_MS;
 use crate::tasks::acceptance::{Acceptance, Source};
+use crate::tasks::no_time_notices::NoTimeNotices;
 
 define_context! {
     read: [Activity, Peers, RepairClock],
@@ -59,6 +60,8 @@ const STATUS_TIMEOUT_MS: Ms = 10_000;
 const MAX_CONNECTIONS_PER_KEY: usize = 4;
 /// A key that has sent invalid data is refused for this long.
 const BLAME_MS: Ms = 30_000;
+/// Besides two round trips, for a packet that is lost.
+const CLOSING_DELAY_MS: Ms = 1000;
 
 pub struct Gateway {
     /// `None` on a node without a radio.
@@ -69,6 +72,11 @@ pub struct Gateway {
     handshakes: BTreeMap<ConnectionId, Handshake>,
     sessions: BTreeMap<ConnectionId, Session>,
     refusals: Refusals,
+    /// The connections to retired hubs that close once the retirement has had the time to arrive.
+    closing_ms: BTreeMap<ConnectionId, Ms>,
+    /// The notices that peers have sent since the last `take_notices`.
+    notices: Vec<Arc<[u8]>>,
+    notices_scanned_ms: Ms,
     blamed_until_ms: BTreeMap<KeyId, Ms>,
     importer: Importer,
     /// The heads with an age offset and the reports under retired keys that were last offered to the peers. They bypass `Acceptance`.
@@ -93,6 +101,9 @@ impl Gateway {
             handshakes: BTreeMap::new(),
             sessions: BTreeMap::new(),
             refusals: Refusals::default(),
+            closing_ms: BTreeMap::new(),
+            notices: Vec::new(),
+            notices_scanned_ms: NEVER,
             blamed_until_ms: BTreeMap::new(),
             importer: Importer::default(),
             exported_wrapped_ids: BTreeSet::new(),
@@ -108,8 +119,26 @@ impl Gateway {
         self.radio_import.is_some()
     }
 
-    pub fn has_peer(&self) -> bool {
-        self.iter_remote_sessions().next().is_some()
+    /// Returns the newest slot of the node's own that a peer holds, or 0.
+    pub fn find_held_slot(&self) -> Slot {
+        let slots = self.iter_remote_sessions().map(|session| session.held_slot);
+        (slots.filter(|slot| *slot <= self.exported_own_slot).max()).unwrap_or(0)
+    }
+
+    pub fn take_notices(&mut self) -> Vec<Arc<[u8]>> {
+        std::mem::take(&mut self.notices)
+    }
+
+    pub fn export_notices(&mut self, context: &Context, notices: &NoTimeNotices) {
+        if context.now_ms - self.notices_scanned_ms < STATUS_INTERVAL_MS {
+            return;
+        }
+        self.notices_scanned_ms = context.now_ms;
+        for (author, slot, item) in notices.list_items(context) {
+            for session in self.sessions.values_mut() {
+                session.offer_notice(author, slot, item, &mut self.outputs);
+            }
+        }
     }
 
     fn iter_remote_sessions(&self) -> impl Iterator<Item = &Session> {
@@ -248,6 +277,10 @@ impl Gateway {
     ) -> Result<(), CloseReason> {
         let certificate = match handshake.verify_hello(context, hello)? {
             Greeting::Trusted(certificate) => certificate,
+            Greeting::Untrusted(key) if handshake.is_dialer => {
+                self.send_retirement(context, id, key, CLOSING_DELAY_MS);
+                return Ok(());
+            }
             Greeting::Untrusted(key) => {
                 self.refusals.add_dialer(context.now_ms, id, key)?;
                 (self.outputs).push(Output::Backhaul(id, BackhaulRequest::Admit));
@@ -299,6 +332,7 @@ impl Gateway {
         let Some(session) = self.sessions.get_mut(&connection) else {
             return Ok(());
         };
+        session.received_ms = context.now_ms;
         let cost = 1.0 + (bytes.len() / 1024) as f64;
         let message = (session.message_budget.try_spend(context.time.now, cost))
             .then(|| BackhaulMessage::decode(bytes));
@@ -318,6 +352,7 @@ impl Gateway {
                             .insert(compute_record_id(bytes), connection)
                     }
                     Err(RecordError::UnknownKey(_)) => session.has_gap = true,
+                    Err(RecordError::Invalid) if session.try_defer_blame(context.now_ms) => {}
                     Err(RecordError::Invalid) => return Err(CloseReason::InvalidMessage),
                 }
             }
@@ -337,6 +372,7 @@ impl Gateway {
                     item,
                 );
             }
+            BackhaulMessage::Notice(item) => self.notices.push(item.into()),
             BackhaulMessage::History(frame) => {
                 (self.outputs).push(Output::HistoryFrame(connection, frame.to_vec()))
             }
@@ -358,7 +394,7 @@ impl Gateway {
                 session.processed_count += 1;
                 session.unprocessed_bytes -= arrival.length;
                 session.has_gap |= outcome == Outcome::Early;
-                if outcome == Outcome::Invalid {
+                if outcome == Outcome::Invalid && !session.try_defer_blame(context.now_ms) {
                     self.close_connection(context, arrival.connection, CloseReason::InvalidMessage);
                 }
             }
@@ -374,10 +410,41 @@ impl Gateway {
             }
         });
         let expired = self.refusals.take_expired(context.now_ms).into_iter();
+        let informed = (self.closing_ms).extract_if(.., |_, due_ms| context.now_ms >= *due_ms);
+        let expired = expired.chain(informed.map(|(id, _)| id));
         let expired = expired.map(|id| (id, CloseReason::KeyNotTrusted));
         for (id, reason) in Vec::from_iter(closed.chain(expired)) {
-            self.close_connection(context, id, reason);
+            // A hub that has sent a record in this poll may have sent the retirement itself.
+            let uninformed_hub = self.sessions.get(&id).filter(|session| {
+                reason == CloseReason::KeyNotTrusted
+                    && session.is_dialer
+                    && !id.is_internal()
+                    && !self.record_sources.values().any(|source| *source == id)
+            });
+            match uninformed_hub.map(|hub| (hub.certificate.key, hub.get_round_trip_ms())) {
+                Some((key, round_trip_ms)) => {
+                    self.send_retirement(context, id, key, round_trip_ms.unwrap_or(0))
+                }
+                None => self.close_connection(context, id, reason),
+            }
         }
+    }
+
+    /// Ends the session with a hub whose `key` is retired. The hub may be the only path to its other
+    /// clients, so it gets the retirement and the hop key, which it cannot unwrap, and nothing else.
+    fn send_retirement(
+        &mut self,
+        context: &Context,
+        id: ConnectionId,
+        key: KeyId,
+        round_trip_ms: Ms,
+    ) {
+        self.sessions.remove(&id);
+        for record in context.replica.iter_retirement(key) {
+            self.send_ordered(id, encode_record(record).1);
+        }
+        let delay_ms = STATUS_TIMEOUT_MS.min(CLOSING_DELAY_MS + 2 * round_trip_ms);
+        self.closing_ms.insert(id, context.now_ms + delay_ms);
     }
 
     fn close_connection(&mut self, context: &Context, id: ConnectionId, reason: CloseReason) {
@@ -505,9 +572,10 @@ fn observe_status(
         return;
     };
     let (unit, now) = (session.certificate.key.unit, context.time.now);
-    // A node with a receiver checks its time only against the radio's neighbours.
+    let has_receiver = context.replica.clock.has_working_receiver();
+    // The second radio has its time from this node's receiver.
     if let Some((time_ms, uncertainty_ms, hop_count)) = status.time
-        && !context.replica.clock.has_gnss_time()
+        && !(has_receiver && unit == context.get_own_unit())
     {
         let (delay_ms, error) =
             (session.time_filter).measure_delay(context.now_ms, status.sent_ms, round_trip_ms);
@@ -524,9 +592,12 @@ fn observe_status(
             unit
         };
         if session.time_filter.is_settled(error) {
-            (context.replica.clock).observe_answer(now, source, answer, error);
-            update_time(context, now);
-            context.time = context.replica.clock.get_time(now).unwrap_or(context.time);
+            (context.replica.clock).observe_remote_answer(now, source, answer, error);
+            // Each epoch applies the answers at a node with a receiver.
+            if !has_receiver {
+                update_time(context, now);
+                context.time = context.replica.clock.get_time(now).unwrap_or(context.time);
+            }
         }
     }
     // The second radio starts without heads, so its agreement says nothing.

@@ -25,6 +25,10 @@ pub struct RecordComparison {
     differences: Vec<((u8, Difference), Monotonic)>,
     message_lag: MessageLag,
     received_at: Monotonic,
+    /// By the last summary, the ends hold different first certificates.
+    pub has_other_certificates: bool,
+    /// The same for the other records of keys.
+    pub has_other_keys: bool,
 }
 
 /// `age_ms` is the time since the connection opened.
@@ -51,6 +55,8 @@ impl RecordComparison {
         let difference: Difference = std::array::from_fn(|index| {
             summary.states[index].checksum ^ own.states[index].checksum
         });
+        self.has_other_certificates = difference[Collection::Certificates as usize] != 0;
+        self.has_other_keys = difference[Collection::Keys as usize] != 0;
         if !is_answered || difference == Difference::default() {
             self.differences.clear();
             return Some(false);

@@ -10,7 +10,7 @@ use firemesh_sync::records::HeldRecord;
 use firemesh_sync::{Collection, Priority};
 use firemesh_types::{
     BackhaulPeer, BackhaulRequest, ConnectionId, MAX_SHORT_MESSAGE_BYTES, MessageLane, Ms, NEVER,
-    UnitId,
+    Slot, UnitId,
 };
 
 use super::Context;
@@ -32,12 +32,23 @@ const MAX_INVENTORY_ID_COUNT: usize = 50_000;
 /// Far above an honest peer's messages, whose burst is every record and head.
 const MESSAGE_RATE_HZ: f64 = 2000.0;
 const MESSAGE_BURST_COUNT: f64 = 100_000.0;
+/// A peer with other certificates has this long to deliver them, before its invalid data counts.
+const MAX_BLAME_DELAY_MS: Ms = 30_000;
 
 pub struct Session {
     id: ConnectionId,
     pub certificate: Arc<Certificate>,
     pub message_budget: Budget,
+    pub is_dialer: bool,
     opened_ms: Ms,
+    /// When the last message arrived. A long transfer on a slow link delays the statuses.
+    pub received_ms: Ms,
+    /// When the peer first sent invalid data that other certificates may explain.
+    invalid_data_ms: Option<Ms>,
+    /// As in the peer's newest status.
+    pub held_slot: Slot,
+    /// By author: the slot of the last notice that was sent.
+    notice_slots: BTreeMap<UnitId, Slot>,
     window: SendWindow,
     /// The units whose head the peer may lack.
     pending_units: BTreeSet<UnitId>,
@@ -82,7 +93,12 @@ impl Session {
             id,
             certificate,
             message_budget: Budget::new(MESSAGE_RATE_HZ, MESSAGE_BURST_COUNT),
+            is_dialer,
             opened_ms: now_ms,
+            received_ms: now_ms,
+            invalid_data_ms: None,
+            held_slot: 0,
+            notice_slots: BTreeMap::new(),
             window: SendWindow::default(),
             pending_units: BTreeSet::new(),
             heads: HeadTransfer::NotRequested,
@@ -119,7 +135,36 @@ impl Session {
     }
 
     pub fn has_timed_out(&self, now_ms: Ms) -> bool {
-        now_ms - self.last_status.map_or(self.opened_ms, |(_, at_ms)| at_ms) > STATUS_TIMEOUT_MS
+        now_ms - self.received_ms > STATUS_TIMEOUT_MS
+    }
+
+    pub fn get_round_trip_ms(&self) -> Option<Ms> {
+        self.round_trip_ms
+    }
+
+    /// Takes data that does not verify. Returns true while the peer may have verified it with
+    /// certificates that it has yet to deliver.
+    pub fn try_defer_blame(&mut self, now_ms: Ms) -> bool {
+        self.has_gap = true;
+        (self.invalid_data_ms).take_if(|first_ms| now_ms - *first_ms > 2 * MAX_BLAME_DELAY_MS);
+        (self.comparison.has_other_certificates || self.comparison.has_other_keys)
+            && now_ms - *self.invalid_data_ms.get_or_insert(now_ms) < MAX_BLAME_DELAY_MS
+    }
+
+    /// Sends the notice unless the peer has got it. It may need the certificates that answer its inventory.
+    pub fn offer_notice(
+        &mut self,
+        author: UnitId,
+        slot: Slot,
+        item: &[u8],
+        outputs: &mut Vec<Output>,
+    ) {
+        if self.heads != HeadTransfer::NotRequested
+            && self.notice_slots.insert(author, slot) != Some(slot)
+        {
+            let message = BackhaulMessage::Notice(item).encode();
+            self.send_message(MessageLane::Ordered, message, outputs);
+        }
     }
 
     pub fn set_inventory(&mut self, record_ids: Vec<u64>, enrolled_units: &[u8]) {
@@ -151,6 +196,7 @@ impl Session {
         if (self.last_status).is_some_and(|(sent_ms, _)| sent_ms >= status.sent_ms) {
             return None;
         }
+        self.held_slot = status.held_slot;
         // The first answer goes at once, because the peer may have no time without it.
         if self.last_status.replace((status.sent_ms, now_ms)).is_none() {
             self.status_sent_ms = NEVER;
@@ -229,11 +275,17 @@ impl Session {
         self.sent_inventory_count += 1;
         let directory = &context.replica.directory;
         let mut enrolled_units = vec![0; directory.get_unit_count().div_ceil(8)];
+        let mut fingerprints = Vec::new();
         for certificate in directory.iter_first_certificates() {
             let index = certificate.key.unit.to_index();
-            enrolled_units[index / 8] |= 1 << (index % 8);
+            // Two certificates can have one id, so a bit may hide the difference.
+            match self.comparison.has_other_certificates {
+                true => fingerprints.push(certificate.get_fingerprint()),
+                false => enrolled_units[index / 8] |= 1 << (index % 8),
+            }
         }
         let record_ids = context.replica.records.iter().map(|record| record.id);
+        let record_ids = fingerprints.into_iter().chain(record_ids);
         let inventory = BackhaulMessage::Inventory {
             record_ids: record_ids.take(MAX_INVENTORY_ID_COUNT).collect(),
             enrolled_units: &enrolled_units,
@@ -262,6 +314,7 @@ impl Session {
         let replica = &context.replica;
         let certificates = (replica.directory.iter_first_certificates())
             .filter(|certificate| !is_enrolled(certificate.key.unit))
+            .filter(|certificate| !record_ids.contains(&certificate.get_fingerprint()))
             .map(|certificate| HeldRecord::from_record(&Record::Certificate(certificate.clone())));
         let certificates = Vec::from_iter(certificates);
         let is_missing = |record: &&HeldRecord| {
@@ -323,6 +376,9 @@ impl Session {
                 && matches!(self.heads, HeadTransfer::Sent(count) if count <= self.window.get_acknowledged_count()),
             time: (clock.build_answer(context.time.now, 0))
                 .map(|answer| (answer.time_ms, answer.uncertainty_ms, answer.hop_count)),
+            held_slot: (context.replica.ledger.get_head(self.certificate.key.unit))
+                .filter(|head| head.key == self.certificate.key)
+                .map_or(0, |head| head.slot),
         };
         self.send_message(
             MessageLane::Urgent,

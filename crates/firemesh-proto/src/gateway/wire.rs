@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use firemesh_types::{Ms, UnixMs};
+use firemesh_types::{Ms, Slot, UnixMs};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +50,8 @@ pub enum BackhaulMessage<'a> {
     },
     /// The emergencies and the `on_duty` of the dialer's key. The acceptor then closes the connection.
     Alarms(#[serde(borrow)] Vec<&'a [u8]>),
+    /// The item of a `NoTime` notice, as on the radio.
+    Notice(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +66,8 @@ pub struct PeerStatus {
     pub has_sent_heads: bool,
     /// The sender's time, its uncertainty in milliseconds, and its hops from a receiver.
     pub time: Option<(UnixMs, u16, u8)>,
+    /// The slot of the newest run that the sender holds under the receiver's key, or 0.
+    pub held_slot: Slot,
 }
 
 impl<'a> BackhaulMessage<'a> {

@@ -2,13 +2,14 @@
 //! update, so the other nodes would take it for a spare device, and never report it as overdue.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use firemesh_clock::TimeSource;
 use firemesh_dissemination::define_context;
 use firemesh_dissemination::view::parts::Replica;
 use firemesh_dissemination::view::{Reads, View};
 use firemesh_dissemination::wire::item::Notice;
-use firemesh_types::{Ms, UnitId};
+use firemesh_types::{Ms, Slot, UnitId};
 use rand::Rng;
 
 define_context! {
@@ -32,15 +33,38 @@ pub struct NoTimeNotices {
     interval_ms: Ms,
     /// When each author's node started, in this node's monotonic time.
     starts_ms: BTreeMap<UnitId, Ms>,
+    /// Each author's last notice with its slot, for the backhaul.
+    items: BTreeMap<UnitId, (Slot, Arc<[u8]>)>,
 }
 
 impl NoTimeNotices {
-    /// Takes an authentic and current notice. A restart of its author does not end the alert.
-    pub fn observe_notice(&mut self, now_ms: Ms, notice: &Notice) {
+    /// Takes an authentic notice that was signed at `signed_ms`. A restart of its author does not end the alert.
+    pub fn observe_notice(&mut self, signed_ms: Ms, notice: &Notice, item: &Arc<[u8]>) {
         if let Ok(bytes) = notice.content.try_into() {
-            let start_ms = now_ms - Ms::from(u32::from_be_bytes(bytes));
+            let start_ms = signed_ms - Ms::from(u32::from_be_bytes(bytes));
             self.starts_ms.entry(notice.author).or_insert(start_ms);
+            self.set_item(notice.author, notice.slot, item.clone());
         }
+    }
+
+    pub fn set_item(&mut self, author: UnitId, slot: Slot, item: Arc<[u8]>) {
+        self.items.insert(author, (slot, item));
+    }
+
+    /// Returns whether a notice from the backhaul is worth its signature check. A slot that advances ends every loop.
+    pub fn is_news(&self, context: &View<impl Reads<Replica>>, notice: &Notice) -> bool {
+        let spacing = context.timing.count_slots(MIN_INTERVAL_MS / 2);
+        notice.slot <= context.get_max_peer_slot()
+            && (self.items.get(&notice.author))
+                .is_none_or(|(slot, _)| notice.slot >= slot + spacing)
+    }
+
+    /// Returns the author, the slot and the item of each notice, unless an update of its author is held.
+    pub fn list_items(&self, context: &View<impl Reads<Replica>>) -> Vec<(UnitId, Slot, &[u8])> {
+        (self.items.iter())
+            .filter(|(unit, _)| context.replica.ledger.get_head(**unit).is_none())
+            .map(|(unit, (slot, item))| (*unit, *slot, &item[..]))
+            .collect()
     }
 
     /// Returns for how long each author has had no position, unless an update of it is held.
@@ -57,6 +81,7 @@ impl NoTimeNotices {
         if !self.has_position_source
             || !context.replica.identity.certificate.kind.is_origin()
             || context.replica.clock.get_time_source() != TimeSource::Neighbours
+            || context.replica.clock.has_gnss_time()
             || uptime_ms < MIN_INTERVAL_MS
             || context
                 .replica

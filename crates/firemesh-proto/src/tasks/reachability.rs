@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 
 use firemesh_dissemination::define_context;
-use firemesh_dissemination::view::{Access, View};
+use firemesh_dissemination::view::parts::{Peers, Replica};
+use firemesh_dissemination::view::{Access, Reads, View};
 use firemesh_dissemination::wire::uplink::Uplink;
 use firemesh_replica::item::ItemId;
 use firemesh_replica::ledger::Head;
@@ -36,16 +37,25 @@ pub struct Reachability {
 }
 
 impl Reachability {
-    pub fn is_unheard(&self, context: &View<impl Access>) -> bool {
-        (self.confirmed_ms)
-            .is_some_and(|time_ms| context.now_ms - time_ms > get_timeout_ms(context))
+    /// `held_slot` is the node's newest that a peer on the backhaul holds. That does not excuse a radio
+    /// which has neighbours.
+    pub fn is_unheard(
+        &self,
+        context: &View<impl Reads<Peers> + Reads<Replica>>,
+        held_slot: Slot,
+    ) -> bool {
+        let timeout_ms = get_timeout_ms(context);
+        let has_neighbour = context.now_ms - context.peers.heard_ms <= timeout_ms;
+        (self.confirmed_ms).is_some_and(|time_ms| context.now_ms - time_ms > timeout_ms)
+            && (has_neighbour || context.get_slot_age_ms(held_slot) > timeout_ms)
     }
 
-    pub fn poll(&mut self, context: &Context) {
+    pub fn poll(&mut self, context: &Context, has_backhaul: bool) {
         let Some(head) = get_own_head(context) else {
             return;
         };
-        if head.received_slot != 0 {
+        // A second hub can return the run that the node has sent alone.
+        if head.received_slot != 0 && !(has_backhaul && head.item.member_count == 1) {
             self.confirm_slot(context, head.slot, 0);
         }
         if self.own_items.back() != Some(&(head.item.id, head.slot)) {

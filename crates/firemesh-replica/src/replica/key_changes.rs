@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use firemesh_clock::TimeSource;
 use firemesh_log::Identity;
+use firemesh_sync::Collection;
+use firemesh_sync::records::HeldRecord;
 use firemesh_types::{FeedEvent, KeyId, Monotonic, UnixMs};
 
 use crate::{Output, Replica};
@@ -59,6 +61,20 @@ impl Replica {
             self.standby_identity = Some(std::mem::replace(&mut self.identity, identity));
             self.insert_identity_records(now, outputs);
         }
+    }
+
+    /// Returns the newest hop key, and then the last record that retires `key` or a later one of its unit.
+    pub fn iter_retirement(&self, key: KeyId) -> impl Iterator<Item = &HeldRecord> {
+        let last_key = KeyId {
+            epoch: u16::MAX,
+            ..key
+        };
+        let retirement = (self.retiring_ids.range(key..=last_key).next_back())
+            .and_then(|(_, id)| self.records.get(*id));
+        let epoch = self.records.get_hop_key_epoch();
+        (self.records.iter_collection(Collection::Keys))
+            .filter(move |record| retirement.is_some() && record.version == Some(epoch))
+            .chain(retirement)
     }
 
     /// Call it when `key` has become its unit's effective key.

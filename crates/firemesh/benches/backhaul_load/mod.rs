@@ -109,6 +109,7 @@ impl Client {
             processed_count: self.processed_count,
             has_sent_heads: true,
             time: Some((time_ms, 0, 0)),
+            held_slot: 0,
         };
         self.send_message(
             MessageLane::Urgent,

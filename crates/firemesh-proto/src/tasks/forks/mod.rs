@@ -21,9 +21,9 @@ mod tests;
 
 use std::sync::Arc;
 
-use firemesh_dissemination::context::Received;
+use firemesh_dissemination::context::{Received, to_own_item};
 use firemesh_dissemination::define_context;
-use firemesh_dissemination::wire::item::{Item, Notice, NoticeKind};
+use firemesh_dissemination::wire::item::{Item, Notice, NoticeKind, encode_notice};
 use firemesh_replica::item::ItemId;
 use firemesh_replica::reload_queue::ReloadReason;
 use firemesh_types::UnitId;
@@ -65,6 +65,9 @@ impl ForkAudit {
     pub fn start_slot(&mut self, context: &mut Context) {
         if let Some(content) = self.no_time_notices.take_due_content(&mut context.narrow()) {
             self.notices.publish(context, NoticeKind::NoTime, &content);
+            let (identity, slot) = (&context.replica.identity, context.time.slot);
+            let item = encode_notice(identity, slot, NoticeKind::NoTime, &content);
+            (self.no_time_notices).set_item(context.get_own_unit(), slot, item.into());
         }
         self.inventories.start_slot(context, &mut self.notices);
         self.notices.repeat_unconfirmed(context);
@@ -94,6 +97,30 @@ impl ForkAudit {
     pub fn handle_notice(&mut self, context: &mut Context, notice: &Notice, item: &Received) {
         if self.notices.admit(context, notice, item) {
             self.act_on_notice(context, notice, Some(&item.bytes));
+        }
+    }
+
+    /// Takes a notice from the backhaul, whatever its age. The radio gets it only while it is live.
+    pub fn import_notice(&mut self, context: &mut Context, item: Arc<[u8]>, has_radio: bool) {
+        let Some(Item::Notice(notice)) = Item::decode(&item) else {
+            return;
+        };
+        if notice.kind == NoticeKind::NoTime
+            && self.no_time_notices.is_news(context, &notice)
+            && context.is_credible(notice.author)
+            && (context.replica.directory.get_current(notice.author))
+                .is_some_and(|certificate| notice.is_signed_by(certificate))
+        {
+            let signed_ms = context.now_ms - context.get_slot_age_ms(notice.slot).max(0);
+            (self.no_time_notices).observe_notice(signed_ms, &notice, &item);
+            let received = to_own_item(item.clone());
+            if has_radio
+                && !context.store.contains(received.id)
+                && self.notices.admit(context, &notice, &received)
+                && !context.is_forwarder()
+            {
+                context.advertise_for(VOLUNTEER_MS);
+            }
         }
     }
 
@@ -135,7 +162,11 @@ impl ForkAudit {
                 }
                 self.evidence.observe_evidence(notice.content);
             }
-            NoticeKind::NoTime => self.no_time_notices.observe_notice(context.now_ms, notice),
+            NoticeKind::NoTime => {
+                if let Some(item) = item {
+                    (self.no_time_notices).observe_notice(context.now_ms, notice, item);
+                }
+            }
         }
         if let Some(item) = item {
             let make_reason = || ReloadReason::Notice(item.clone());
