@@ -135,6 +135,10 @@ impl RotatingNode {
         self.second_net = Some(net);
     }
 
+    pub(crate) fn is_radio_heard(&self) -> bool {
+        self.reachability.is_radio_heard(&self.context)
+    }
+
     /// After a sleep the node's state is out of the cache, and each miss would wait for the one before.
     fn prefetch_after_sleep(&mut self, now: Monotonic) {
         if now - std::mem::replace(&mut self.active_at, now) >= MIN_SLEEP {

@@ -204,7 +204,8 @@ impl Protocol for DualRadioNode {
         let (first, second) = (self.first.get_status(now), self.second.get_status(now));
         let imports = second.backhaul.unwrap_or_default();
         ProtocolStatus {
-            is_unheard: first.is_unheard && second.heard_relay_count == 0,
+            is_unheard: first.is_unheard
+                && (first.heard_relay_count > 0 || !self.second.is_radio_heard()),
             undelivering_units: &first.undelivering_units | &second.undelivering_units,
             has_missing_messages: first.has_missing_messages || second.has_missing_messages,
             backhaul: first.backhaul.filter(|_| self.has_backhaul),

@@ -417,8 +417,7 @@ impl Gateway {
             // A hub that has sent a record in this poll may have sent the retirement itself.
             let uninformed_hub = self.sessions.get(&id).filter(|session| {
                 reason == CloseReason::KeyNotTrusted
-                    && session.is_dialer
-                    && !id.is_internal()
+                    && (session.is_dialer || id.is_internal())
                     && !self.record_sources.values().any(|source| *source == id)
             });
             match uninformed_hub.map(|hub| (hub.certificate.key, hub.get_round_trip_ms())) {
@@ -430,8 +429,8 @@ impl Gateway {
         }
     }
 
-    /// Ends the session with a hub whose `key` is retired. The hub may be the only path to its other
-    /// clients, so it gets the retirement and the hop key, which it cannot unwrap, and nothing else.
+    /// Ends the session with a hub or the other radio, whose `key` is retired. It may be the only path
+    /// to others, so it gets the retirement and the hop key, which it cannot unwrap, and nothing else.
     fn send_retirement(
         &mut self,
         context: &Context,
@@ -442,6 +441,9 @@ impl Gateway {
         self.sessions.remove(&id);
         for record in context.replica.iter_retirement(key) {
             self.send_ordered(id, encode_record(record).1);
+        }
+        if id.is_internal() {
+            return self.close_connection(context, id, CloseReason::KeyNotTrusted);
         }
         let delay_ms = STATUS_TIMEOUT_MS.min(CLOSING_DELAY_MS + 2 * round_trip_ms);
         self.closing_ms.insert(id, context.now_ms + delay_ms);

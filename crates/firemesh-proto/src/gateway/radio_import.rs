@@ -104,6 +104,13 @@ impl RadioImport {
         let rate = context.load.get_forwarder_rate(share) / IMPORT_REDUNDANCY;
         self.budget.set_rate(context.time.now, rate);
         self.first_slot = self.first_slot.min(context.time.slot);
+        // Such a slot is from a time that was ahead.
+        let max_slot = context.get_max_peer_slot();
+        (self
+            .carried_slots
+            .iter_mut()
+            .filter(|slot| **slot > max_slot))
+        .for_each(|slot| *slot = 0);
         let cycle_s = context.load.imported_unit_count as f64 * IMPORTED_RUN_BYTES / rate;
         let mut ranked = Vec::new();
         for mut candidate in std::mem::take(&mut self.candidates) {

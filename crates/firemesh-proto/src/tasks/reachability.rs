@@ -32,6 +32,8 @@ pub struct Reachability {
     /// The time of the newest update that another node holds, or of the last moment at which none
     /// was expected to.
     confirmed_ms: Option<Ms>,
+    /// When a neighbour last showed that it hears this radio.
+    heard_ms: Option<Ms>,
     /// The bundles of the last own heads, oldest first. A round trip can outlast a head.
     own_items: VecDeque<(ItemId, Slot)>,
 }
@@ -48,6 +50,11 @@ impl Reachability {
         let has_neighbour = context.now_ms - context.peers.heard_ms <= timeout_ms;
         (self.confirmed_ms).is_some_and(|time_ms| context.now_ms - time_ms > timeout_ms)
             && (has_neighbour || context.get_slot_age_ms(held_slot) > timeout_ms)
+    }
+
+    /// Serves a second radio, whose node makes no updates.
+    pub fn is_radio_heard(&self, context: &View<impl Access>) -> bool {
+        (self.heard_ms).is_some_and(|time_ms| context.now_ms - time_ms <= get_timeout_ms(context))
     }
 
     pub fn poll(&mut self, context: &Context, has_backhaul: bool) {
@@ -82,6 +89,7 @@ impl Reachability {
     pub fn observe_listing(&mut self, context: &Context, ids: impl IntoIterator<Item = ItemId>) {
         let find_slot = |id| Some(self.own_items.iter().find(|(own_id, _)| *own_id == id)?.1);
         if let Some(slot) = ids.into_iter().filter_map(find_slot).max() {
+            self.heard_ms = Some(context.now_ms);
             self.confirm_slot(context, slot, 0);
         }
     }
@@ -89,6 +97,7 @@ impl Reachability {
     /// A neighbour has signed a receipt for a data frame of this node. One that may not relay lists
     /// no bundle but its own, so this is the only sign that it has the node's.
     pub fn observe_receipt(&mut self, context: &Context) {
+        self.heard_ms = Some(context.now_ms);
         if let Some(head) = get_own_head(context).filter(|head| head.received_slot == 0) {
             self.confirm_slot(context, head.slot, 0);
         }
@@ -100,6 +109,7 @@ impl Reachability {
             && (context.get_receive_key(origin)).is_some_and(|key| uplink.find_tag(&key) == Some(0))
             && let Some(head) = get_own_head(context)
         {
+            self.heard_ms = Some(context.now_ms);
             self.confirm_slot(context, head.slot, COLLECTOR_CHOICE_MS);
         }
     }
