@@ -253,7 +253,7 @@ fn run_fire(seed: u64) {
 #[test]
 fn clocks_keep_the_time_and_their_bounds_for_14_days() {
     std::thread::scope(|scope| {
-        for seed in 0..16 {
+        for seed in 0..24 {
             scope.spawn(move || run_fire(seed));
         }
     });

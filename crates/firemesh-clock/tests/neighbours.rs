@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use firemesh_clock::{Clock, ClockBoot, TimeSource};
+use firemesh_clock::{Clock, ClockBoot, TimeAnswer, TimeSource};
 use firemesh_types::{Monotonic, UnitId, UnixMs};
 
 /// The true time at the monotonic time 0.
@@ -144,4 +144,76 @@ fn time_without_a_receiver_follows_the_least_delayed_frames() {
     }
     let time = clock.get_time(to_monotonic(6000)).unwrap();
     assert_eq!(time.unix_ms, START_MS + 6000 - 2);
+}
+
+fn add_answer(clock: &mut Clock, elapsed_ms: i64, unit: u16, error_ms: i64, hop_count: u8) {
+    let answer = TimeAnswer {
+        time_ms: START_MS + elapsed_ms + error_ms,
+        uncertainty_ms: 1500,
+        hop_count,
+        hop_key_epoch: 0,
+    };
+    let now = to_monotonic(elapsed_ms);
+    clock.observe_answer(now, UnitId(unit), answer, Default::default());
+    clock.update(now);
+}
+
+#[test]
+fn followers_do_not_take_each_others_answers() {
+    let mut clock = start_clock(0);
+    add_answer(&mut clock, 0, 1, 0, 0);
+    for elapsed_ms in (250..60_000).step_by(250) {
+        add_answer(&mut clock, elapsed_ms, 2, 0, 2);
+        let answer = clock.build_answer(to_monotonic(elapsed_ms), 0).unwrap();
+        assert_eq!(answer.hop_count, 1);
+    }
+}
+
+#[test]
+fn wall_clock_and_a_relayed_answer_outvote_one_receiver() {
+    for (wall_clock_error_ms, expected_ms) in [(0, 0), (-HOUR_MS, -60_000)] {
+        let mut clock = start_clock(wall_clock_error_ms);
+        add_answer(&mut clock, 1000, 1, -60_000, 0);
+        add_answer(&mut clock, 1000, 2, 0, 1);
+        let time_ms = clock.get_time(to_monotonic(1000)).unwrap().unix_ms;
+        assert_eq!(time_ms - START_MS - 1000, expected_ms);
+    }
+}
+
+#[test]
+fn resumed_device_signs_nothing_until_two_epochs_have_set_the_time() {
+    let (mut clock, resumed_ms) = (start_clock_with_receiver(), 60 * HOUR_MS);
+    clock.update(to_monotonic(resumed_ms));
+    assert!(!clock.has_listened(to_monotonic(resumed_ms + 2000)));
+    add_epochs(&mut clock, resumed_ms + 500..resumed_ms + 1500, -6500);
+    let now = to_monotonic(resumed_ms + 1500);
+    assert!(clock.has_listened(now) && !clock.has_conflict(now));
+    assert_eq!(
+        clock.get_time(now).unwrap().unix_ms,
+        START_MS + resumed_ms + 1500 - 6500
+    );
+}
+
+#[test]
+fn receiver_that_returns_with_another_time_needs_the_vote_for_a_jump() {
+    let mut clock = start_clock_with_receiver();
+    for elapsed_ms in (HOUR_MS..HOUR_MS + 20_000).step_by(500) {
+        for unit in 1..=2 {
+            add_frame(&mut clock, elapsed_ms, unit, 0, TimeSource::Gnss);
+        }
+        add_epochs(&mut clock, elapsed_ms..elapsed_ms + 1, -60_000);
+        let now = to_monotonic(elapsed_ms);
+        assert_eq!(clock.get_time(now).unwrap().unix_ms, START_MS + elapsed_ms);
+        assert!(clock.has_conflict(now));
+    }
+}
+
+#[test]
+fn node_whose_interval_has_widened_asks_the_first_receiver_that_it_hears() {
+    for (silence_ms, has_dissent) in [(HOUR_MS, false), (14 * HOUR_MS, true)] {
+        let mut clock = start_clock(0);
+        add_answer(&mut clock, 0, 1, 0, 0);
+        add_frame(&mut clock, silence_ms, 1, 0, TimeSource::Gnss);
+        assert_eq!(clock.has_dissent(), has_dissent);
+    }
 }

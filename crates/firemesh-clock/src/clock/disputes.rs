@@ -208,9 +208,15 @@ impl Clock {
                 Some(answer) if !answer.is_current(now) => MAX_HOLDOVER_DELAY_MICROS,
                 _ => MAX_TRANSIT_MICROS,
             };
-            let has_dissent = (self.neighbours.iter_frames(now, RECENT)).any(|(_, other, _)| {
-                !(-max_delay_micros..=CONFLICT_MICROS).contains(&(other - micros))
+            // A receiver's answer would narrow an interval that drift has widened.
+            let is_wide = self.answer.is_some_and(|answer| {
+                !answer.is_current(now) && answer.compute_width_micros(now) > MAX_TRANSIT_MICROS
             });
+            let has_dissent =
+                (self.neighbours.iter_frames(now, RECENT)).any(|(_, other, source)| {
+                    !(-max_delay_micros..=CONFLICT_MICROS).contains(&(other - micros))
+                        || is_wide && source == TimeSource::Gnss
+                });
             // Only broadcasts state a signed time, and a receiver among stale frames may send none.
             let has_dissent = has_dissent
                 || (self.disputes.stale_span).is_some_and(|(_, last)| now - last < RECENT)
