@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use firemesh_types::{EARTH_RADIUS_M, Fix, Perimeter, PerimeterVertex};
+use rstar::AABB;
 use rstar::primitives::{GeomWithData, Line};
-use rstar::{AABB, RTree};
+
+use crate::edge_index::{EdgeIndex, IndexedEdge};
 
 /// Metres north and east of [`BurnedGround::origin`]. The east axis is true only at the origin's
 /// latitude, so every distance and bearing goes through [`BurnedGround::compute_east_scale`].
@@ -35,16 +37,18 @@ impl Edge {
 #[derive(Debug)]
 pub struct BurnedGround {
     origin: Fix,
-    /// Each edge carries the index of its polygon.
-    edges: RTree<GeomWithData<Line<Point>, usize>>,
+    edges: EdgeIndex,
 }
 
 impl BurnedGround {
     pub fn new(perimeter: &Perimeter) -> Self {
-        Self::from_polygons(&perimeter.polygons)
+        Self::from_polygons(&perimeter.polygons, EdgeIndex::build_tree)
     }
 
-    pub(crate) fn from_polygons(polygons: &[Vec<PerimeterVertex>]) -> Self {
+    pub(crate) fn from_polygons(
+        polygons: &[Vec<PerimeterVertex>],
+        build_index: fn(Vec<IndexedEdge>) -> EdgeIndex,
+    ) -> Self {
         let to_fix = |vertex: &PerimeterVertex| Fix::from(*vertex);
         let first_vertex = polygons.iter().flatten().next();
         let origin = to_fix(&first_vertex.copied().unwrap_or_default());
@@ -63,7 +67,7 @@ impl BurnedGround {
         }
         Self {
             origin,
-            edges: RTree::bulk_load(edges),
+            edges: build_index(edges),
         }
     }
 
@@ -97,7 +101,7 @@ impl BurnedGround {
     pub(crate) fn contains_point(&self, [north_m, east_m]: Point) -> bool {
         let eastward_ray = AABB::from_corners([north_m, east_m], [north_m, f64::MAX]);
         let mut winding_numbers = BTreeMap::<usize, i32>::new();
-        for edge in self.edges.locate_in_envelope_intersecting(eastward_ray) {
+        for edge in self.edges.iter_intersecting(eastward_ray) {
             let Line { from, to } = edge.geom();
             let is_crossing = (from[0] > north_m) != (to[0] > north_m)
                 && east_m < from[1] + (north_m - from[0]) / (to[0] - from[0]) * (to[1] - from[1]);
@@ -115,7 +119,7 @@ impl BurnedGround {
     pub(crate) fn is_crossed_by_path(&self, start: Point, path_m: [f64; 2]) -> bool {
         let path = Line::new(start, self.move_point(start, path_m));
         (self.edges)
-            .locate_in_envelope_intersecting(AABB::from_corners(path.from, path.to))
+            .iter_intersecting(AABB::from_corners(path.from, path.to))
             .any(|edge| separates_ends(&path, edge.geom()) && separates_ends(edge.geom(), &path))
     }
 
@@ -145,7 +149,7 @@ impl BurnedGround {
         let east_scale = self.compute_east_scale(point);
         let to_offset_m = |to: Point| [to[0] - point[0], (to[1] - point[1]) * east_scale];
         let mut nearest: Option<Edge> = None;
-        let candidates = self.edges.nearest_neighbor_iter_with_distance_2(point);
+        let candidates = self.edges.iter_nearest_first(point);
         for (candidate, indexed_distance_squared) in candidates.take(max_candidate_count) {
             let is_nearer = |distance_m| nearest.is_none_or(|edge| distance_m < edge.distance_m);
             // The index orders by unscaled distance, which bounds that of every later edge.

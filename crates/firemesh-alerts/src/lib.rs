@@ -9,6 +9,7 @@ mod config;
 mod conflict;
 mod crew;
 mod duty;
+mod edge_index;
 mod monitor;
 mod reported_aircraft;
 mod severity;

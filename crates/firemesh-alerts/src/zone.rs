@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use firemesh_types::{Fix, MessageId, UnitKind, Zone, ZoneKind, ZoneShape};
 
+use crate::edge_index::EdgeIndex;
 use crate::{BurnedGround, Cause, Edge};
 
 /// A unit that was inside a zone counts as inside until it is this far out.
@@ -46,11 +47,12 @@ impl IndexedZone {
             ZoneShape::Line(_) => {
                 // The way back closes it without a further edge.
                 let ring = vertices.iter().chain(vertices.iter().rev()).copied();
-                let edges = BurnedGround::from_polygons(&[ring.collect()]);
+                let edges = BurnedGround::from_polygons(&[ring.collect()], EdgeIndex::build_list);
                 (Outline::Line(edges), 0)
             }
             ZoneShape::Polygon(_) => {
-                let edges = BurnedGround::from_polygons(&[vertices.to_vec()]);
+                let edges =
+                    BurnedGround::from_polygons(&[vertices.to_vec()], EdgeIndex::build_list);
                 (Outline::Polygon(edges), 0)
             }
         };

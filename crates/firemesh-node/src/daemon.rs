@@ -212,6 +212,7 @@ impl Daemon {
             outputs,
             feed: Vec::new(),
             next_status: now,
+            shift_start: Default::default(),
             queued_frame_count: 0,
             next_receive_time: now,
         };

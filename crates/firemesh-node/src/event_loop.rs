@@ -22,7 +22,7 @@ use crate::handle::{Command, NodeHandle};
 use crate::inbox::{Inbox, Message};
 use crate::radio::second::SecondRadio;
 use crate::radio::{Radio, RadioEvent, pass_events};
-use crate::shift_start::find_return_to_duty;
+use crate::shift_start::ShiftStart;
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
 use crate::submission::{
     MISSED_HOP_KEY_ERROR, STORE_TIMEOUT, SubmitReceipt, SubmitReply, assess_records, check_own_key,
@@ -52,6 +52,7 @@ pub(crate) struct EventLoop {
     pub outputs: Vec<Output>,
     pub feed: Vec<FeedEvent>,
     pub next_status: Monotonic,
+    pub shift_start: ShiftStart,
     /// Frames that the radio has not reported as sent. The protocol measures how long that takes.
     pub queued_frame_count: usize,
     /// Until then the protocol does not need to be woken for frames.
@@ -78,7 +79,10 @@ impl EventLoop {
             self.publish_status(now);
             self.outputs.shrink_to(MAX_IDLE_OUTPUT_CAPACITY);
             self.feed.shrink_to(MAX_IDLE_OUTPUT_CAPACITY);
-            if let Some(body) = self.handle.read_state(find_return_to_duty) {
+            if let Some(body) = self
+                .handle
+                .read_state(|state| self.shift_start.find_return_to_duty(state))
+            {
                 self.handle_input(Input::Messages(&[body]));
                 self.dispatch_outputs();
             }

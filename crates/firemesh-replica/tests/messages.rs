@@ -348,7 +348,7 @@ fn flooder_is_refused_and_delays_no_other_sender_key_or_class() {
         .count()
     };
     assert_eq!(count_taken(&mut node, 0..200), 72);
-    node.now = node.now + Duration::from_secs(25);
+    node.now = node.now + Duration::from_secs(5);
     assert_eq!(count_taken(&mut node, 200..300), 0);
     node.sender = Some(UnitId(3));
     assert_eq!(count_taken(&mut node, 200..208), 4);

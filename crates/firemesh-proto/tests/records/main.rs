@@ -3,6 +3,7 @@
 
 mod blocked_links;
 mod bursts;
+mod catch_up;
 mod convergence;
 mod durability;
 mod forks;
@@ -16,4 +17,5 @@ mod rejoin;
 mod repeated_ids;
 mod retired_key_reports;
 mod retired_keys;
+mod stored_messages;
 mod submission_backlog;

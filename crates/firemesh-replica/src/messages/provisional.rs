@@ -72,6 +72,7 @@ impl ProvisionalMessages {
     }
 
     /// Dates the orders and texts that the node's key has signed without a time, by when this boot took each.
+    /// One from an earlier boot is no later than those that have followed it.
     pub fn date_messages(
         &mut self,
         store: &mut MessageStore,
@@ -87,7 +88,19 @@ impl ProvisionalMessages {
             .filter(|entry| entry.get_message().time_ms.is_none() && entry.is_trusted());
         let dated = undated.filter_map(|entry| {
             let age_ms = (context.now - entry.trust_since).as_millis() as i64;
-            (entry.signed).sign_again(signatory.identity, time_ms.saturating_sub(age_ms))
+            let message = entry.get_message();
+            let later = (store
+                .iter_group(key, entry.get_class())
+                .map(Entry::get_message))
+            .filter(|other| other.serial > message.serial);
+            let successor = store
+                .find_successor(message.id)
+                .and_then(|id| store.get_entry(id));
+            let latest_ms = (later
+                .chain(successor.map(Entry::get_message))
+                .filter_map(|other| other.time_ms))
+            .fold(time_ms.saturating_sub(age_ms), UnixMs::min);
+            entry.signed.sign_again(signatory.identity, latest_ms)
         });
         for signed in Vec::from_iter(dated) {
             let id = signed.get_message().id;

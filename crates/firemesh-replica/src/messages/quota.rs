@@ -39,6 +39,9 @@ pub(super) struct Quota {
 
 const INTERVAL: Duration = Duration::from_secs(10);
 const COMMAND_INTERVAL: Duration = Duration::from_secs(1);
+/// No rate stops the signer of an emergency. So a receiver earns a whole quota of them, and of their
+/// cancellations, in about the time after which it reports a neighbour as undelivering.
+const EMERGENCY_RECEIVER_INTERVAL: Duration = Duration::from_secs(2);
 /// How long after its flood a sender stays refused, for that key and class alone.
 const MAX_PENALTY: Duration = Duration::from_secs(60);
 const SPARE_BURST_COUNT: u32 = 8;
@@ -94,6 +97,22 @@ impl Class {
         matches!(self, Self::Receipt(_) | Self::Tally | Self::Cancellation)
     }
 
+    /// Returns the quota under which other nodes take a key's messages.
+    pub fn get_receiver_quota(self, has_command_role: bool) -> Quota {
+        let quota = self.get_quota(has_command_role);
+        Quota {
+            burst_count: quota.burst_count + quota.catch_up_count,
+            catch_up_count: 0,
+            interval: match self {
+                Self::Emergency | Self::Cancellation => {
+                    quota.interval.min(EMERGENCY_RECEIVER_INTERVAL)
+                }
+                _ => quota.interval,
+            },
+            ..quota
+        }
+    }
+
     pub fn get_quota(self, has_command_role: bool) -> Quota {
         let (held_count, burst_count, catch_up_count) = match (self, has_command_role) {
             // A target has one cancellation, and one receipt of each unit.
@@ -134,15 +153,6 @@ pub(super) struct RateLimiter {
 }
 
 impl Quota {
-    /// Returns the quota under which other nodes take the key's messages.
-    pub fn to_receiver_quota(self) -> Self {
-        Self {
-            burst_count: self.burst_count + self.catch_up_count,
-            catch_up_count: 0,
-            ..self
-        }
-    }
-
     fn count_available(self, now: Monotonic, refill: Monotonic) -> u32 {
         let used_count = (refill - now).div_duration_f64(self.interval).ceil();
         self.burst_count.saturating_sub(used_count as u32)

@@ -216,7 +216,8 @@ impl MessageStore {
             return false;
         }
         let charges = self.list_charges(context, &entry.signed);
-        let get_quota = |(key, class): Account| context.get_quota(key, class).to_receiver_quota();
+        let get_quota =
+            |(key, class): Account| class.get_receiver_quota(context.has_command_role(key));
         let is_admitted = self.is_free_emergency(entry.get_message())
             || (charges.iter()).all(|&charge @ (account, _)| {
                 (self.rate_limiter).admit_message(context.now, sender, charge, get_quota(account))
@@ -417,8 +418,7 @@ impl MessageStore {
     }
 
     fn insert_entry(&mut self, context: MessageContext, mut entry: Entry) -> bool {
-        entry.is_tombstone =
-            entry.is_expired && self.find_ended_order(&entry.get_message().body).is_none();
+        entry.is_tombstone = entry.is_expired && !self.ends_unexpired_order(context, &entry);
         let (group, id) = (entry.get_group(), entry.get_message().id);
         let is_superseded =
             (self.entries.get(&id)).is_some_and(|held| held.get_version() >= entry.get_version());

@@ -124,9 +124,22 @@ fn successor_and_receipt_last_as_long_as_their_order() {
     for node in [&mut veteran, &mut newcomer] {
         node.assert_shares(&[&order, &successor, &receipt]);
         node.time_ms = Some(NOW_MS + DAY_MS + 60_000);
-        (0..2).for_each(|_| node.refresh());
+        node.refresh();
         node.assert_shares(&[]);
     }
+}
+
+#[test]
+fn chain_of_orders_expires_at_once() {
+    let fleet = Fleet::enroll();
+    let (mut node, mut supersedes) = (fleet.start_node(), None);
+    for _ in 0..20 {
+        supersedes = send_body(&fleet, &mut node, COMMAND, create_order(supersedes)).ok();
+    }
+    assert_eq!(node.list_shared().len(), 20);
+    node.time_ms = Some(NOW_MS + DAY_MS);
+    node.refresh();
+    node.assert_shares(&[]);
 }
 
 #[test]

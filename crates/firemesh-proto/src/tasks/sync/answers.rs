@@ -18,6 +18,9 @@ use crate::wire::sync_frame::compute_request_tag;
 
 /// One answer ends with the record that passes this, or twice as much during a mass enrolment.
 const MAX_ANSWER_BYTES: usize = 12_000;
+/// Of an answer that cannot have every missing message, this much goes by priority and the rest at
+/// random, so that messages which the requester refuses starve no others.
+const PRIORITIZED_BYTES: usize = 9000;
 /// A requester's allowance at one holder, in copies of one collection: the rate, the burst, and the
 /// least size of a copy.
 const COPY_RATE_HZ: f64 = 0.1;
@@ -326,6 +329,7 @@ fn list_missing_records(
     if request.collection != Collection::Certificates {
         // Holders that are asked at once start with different records. A revocation precedes many rotations.
         ids.shuffle(&mut context.rng);
+        let shuffled_ids = request.collection.is_message().then(|| ids.clone());
         ids.sort_by_cached_key(|id| {
             replica.records.get(*id).map(|record| {
                 (
@@ -335,6 +339,19 @@ fn list_missing_records(
                 )
             })
         });
+        let get_length =
+            |id: &u64| (replica.records.get(*id)).map_or(0, |record| record.bytes.len());
+        if let Some(mut rest) =
+            shuffled_ids.filter(|_| ids.iter().map(get_length).sum::<usize>() > MAX_ANSWER_BYTES)
+        {
+            let mut byte_count = 0;
+            ids.retain(|id| {
+                byte_count += get_length(id);
+                byte_count <= PRIORITIZED_BYTES
+            });
+            rest.retain(|id| !ids.contains(id));
+            ids.append(&mut rest);
+        }
     }
     let max_byte_count = MAX_ANSWER_BYTES << u8::from(context.load.is_enrolling);
     let mut byte_count = 0;

@@ -236,7 +236,20 @@ impl Model {
                 ));
             }
             if self.mesh.get_status(index).has_missing_messages {
-                return Err(format!("node {index} gives no all-clear"));
+                let mut messages = self.boards.iter().flat_map(|other| other.messages.values());
+                let unequal = messages.find(|held| {
+                    (self.boards.iter()).any(|other| other.messages.get(&held.id) != Some(held))
+                });
+                let holders = unequal.map(|held| {
+                    Vec::from_iter(
+                        self.boards
+                            .iter()
+                            .map(|other| other.messages.get(&held.id).map(|copy| copy.time_ms)),
+                    )
+                });
+                return Err(format!(
+                    "node {index} gives no all-clear; {unequal:?} is held as {holders:?}"
+                ));
             }
         }
         check_receipts(&self.boards[0])?;

@@ -95,7 +95,12 @@ impl Oracle {
     /// Call it after a restart. What was only on lost disks is promised no longer.
     pub fn remove_destroyed(&mut self, boards: &[Board]) {
         self.confirmations.retain(|(id, fact), confirmation| {
-            confirmation.is_on_disk || boards.iter().any(|board| board.has_fact(*id, *fact))
+            let is_kept =
+                confirmation.is_on_disk || boards.iter().any(|board| board.has_fact(*id, *fact));
+            // A quota may have displaced the target with its cancellation.
+            self.ended_ids
+                .extend((!is_kept && *fact == Fact::Cancelled).then_some(id));
+            is_kept
         });
     }
 

@@ -52,6 +52,13 @@ impl MessageStore {
         (self.get_entry(id)).filter(|entry| entry.get_class() == Class::Order)
     }
 
+    /// Follows the whole chain, so that expired orders do not keep each other.
+    pub(super) fn ends_unexpired_order(&self, context: MessageContext, entry: &Entry) -> bool {
+        let find_earlier = |later: &&Entry| self.find_ended_order(&later.get_message().body);
+        std::iter::successors(find_earlier(&entry), find_earlier)
+            .any(|order| !context.is_expired(order.get_message()))
+    }
+
     pub(super) fn expire_entry(&mut self, context: MessageContext, id: MessageId) {
         let Some(entry) = self.entries.get(&id) else {
             return;
@@ -59,7 +66,7 @@ impl MessageStore {
         let message = entry.get_message();
         let is_expired =
             context.is_expired(message) || entry.is_tombstone && context.time_ms.is_none();
-        let has_ended = is_expired && self.find_ended_order(&message.body).is_none();
+        let has_ended = is_expired && !self.ends_unexpired_order(context, entry);
         let is_removed = has_ended && !(entry.is_tombstone && context.needs_tombstone(entry));
         if let Some(id) = context
             .find_expired_target(entry)
