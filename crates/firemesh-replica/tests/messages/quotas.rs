@@ -329,3 +329,35 @@ fn emergency_of_a_restored_disk_is_not_raised_again_when_later_ones_displace_it(
     });
     assert_eq!(author.take_signed_messages(), []);
 }
+
+/// The known issue "A quota can still displace a message in force".
+#[test]
+#[should_panic(expected = "the open emergency is displaced")]
+fn open_emergency_outlasts_a_quota_of_a_disk_that_lacks_it() {
+    let fleet = Fleet::enroll();
+    let (mut node, open) = (fleet.start_node(), fleet.raise_emergency(CREW, 0));
+    node.merge(&open);
+    for serial in 1..=EMERGENCY_QUOTA {
+        node.merge(&fleet.cancel(CREW, &fleet.raise_emergency(CREW, serial)));
+    }
+    assert!(
+        node.list_shared().contains(open.get_bytes()),
+        "the open emergency is displaced"
+    );
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "the open emergency is displaced")]
+fn seventeenth_open_emergency_displaces_none() {
+    let fleet = Fleet::enroll();
+    let mut node = fleet.start_node();
+    for index in 0..=EMERGENCY_QUOTA {
+        let text = format!("Danger {index}");
+        send_body(&fleet, &mut node, CREW, MessageBody::Emergency { text }).unwrap();
+    }
+    assert!(
+        node.list_shared().len() as u64 > EMERGENCY_QUOTA,
+        "the open emergency is displaced"
+    );
+}
