@@ -6,7 +6,10 @@
 //! - `v1-half-aggregate`: node 0 of six under `half-aggregate`, after unit 3 equivocated.
 //! - `v3`: the command node after 18 s with two crews, with each stored kind of message, and its export.
 //!   Its bundles hold receipts and health reports, and the command key of unit 3 was revoked first.
+//! - `v4`: a post of 0.5.0 after 15 s with three crews, and its export. It has filled the time before its start.
+//!   An order was superseded, unit 2 rotated during its emergency, and unit 3 revoked.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -520,4 +523,67 @@ fn list_restart_flags(feed: &[FeedEvent], unit: UnitId) -> Vec<bool> {
         }
         _ => None,
     }))
+}
+
+#[test]
+fn node_shows_all_that_it_stored_in_version_4() {
+    let boot_slot = 3_599_249_320;
+    let mut node = Node::boot("v4", "", boot_slot, |_| {});
+    run_nodes(slice::from_mut(&mut node), boot_slot..boot_slot + 10);
+    let (mut facts, mut restored_units) = (BTreeSet::new(), BTreeSet::new());
+    for event in &node.feed {
+        facts.extend(match event {
+            FeedEvent::MessageShown(shown) => Some(format!("{:.8}", shown.message.id.to_string())),
+            FeedEvent::KeyRevoked(key) => Some(format!("revoked {}", key.unit)),
+            FeedEvent::PerimeterSet { version, .. } => Some(format!("perimeter {version}")),
+            _ => None,
+        });
+        if let FeedEvent::Restored(entry) = event {
+            restored_units.insert((entry.key.unit.0, entry.key.epoch));
+        }
+    }
+    // Both orders, their tallies, the zone, the division, the text and its receipt, both
+    // emergencies, the cancellation and the duty state.
+    let expected = "5b8ac95e,4e5c873d,e1eaca0f,0edccaaf,a07c30f9,4c034f08,8ebb2d9a,58f0eb33,\
+        d8efa9a6,6024b54a,c77e5181,21fd505e,revoked 3,perimeter 1";
+    let missing = Vec::from_iter(expected.split(',').filter(|fact| !facts.contains(*fact)));
+    assert_eq!(missing, [""; 0]);
+    assert_eq!(
+        Vec::from_iter(restored_units),
+        [(0, 0), (1, 0), (2, 1), (3, 0)]
+    );
+    let now = Monotonic::from_micros((boot_slot + 10) * SLOT_MS * 1000);
+    assert_eq!(node.protocol.get_status(now).hop_key_epoch, 2);
+}
+
+#[test]
+fn history_of_version_4_is_read_from_the_state_directory_and_from_the_export() {
+    let (fixture, roster) = (Path::new(FIXTURES).join("v4"), read_roster("v4"));
+    let export = fs::read(fixture.join("incident.fmx")).unwrap();
+    let (extracted, key) = (
+        tempfile::tempdir().unwrap(),
+        &roster.incident.authority_public_key,
+    );
+    let report = verify_export(&export[..], key, Some(extracted.path())).unwrap();
+    let bundles = report.bundles;
+    assert_eq!(
+        [bundles.authentic, bundles.invalid, bundles.unreadable],
+        [166, 0, 0]
+    );
+    for directory in [&fixture.join("state"), extracted.path()] {
+        let reader = HistoryReader::open_checked(directory, &roster).unwrap();
+        let position_counts = [0, 1, 2, 3].map(|unit| {
+            let query = PositionQuery {
+                unit: UnitId(unit),
+                times_ms: 0..=2_000_000_000_000,
+                is_low_cost: false,
+            };
+            reader.read_positions(&query).unwrap().points.len()
+        });
+        assert_eq!(position_counts, [30, 49, 48, 33]);
+        let log = reader.read_messages().unwrap();
+        assert_eq!((log.messages.len(), log.invalid_count), (16, 0));
+        let (transitions, unreadable_count) = read_alert_log(directory, |_| true).unwrap();
+        assert_eq!((transitions.len(), unreadable_count), (3, 0));
+    }
 }
