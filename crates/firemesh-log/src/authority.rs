@@ -247,19 +247,15 @@ impl Authority {
             .retain(|record| !matches!(record, Record::HopKey(chunk) if chunk.epoch < first_epoch));
     }
 
-    /// Returns the chunks of the first hop keys that lock out the revoked keys which `identities` replace.
+    /// Returns the chunks of the first hop keys that lock out the revoked keys which `identities` replace,
+    /// and all that were revoked since, because a file with a hop key stands for every earlier revocation.
     /// A key that a later one supersedes never takes effect, so it does not count.
     pub fn list_hop_key_records(&self, identities: &[Identity]) -> Vec<Record> {
         let is_superseded = |chunk: &HopKeyChunk| {
             (self.previous_hop_keys.iter().chain([&self.hop_key]))
                 .any(|key| key.epoch > chunk.epoch && key.activation_ms <= chunk.activation_ms)
         };
-        let find_epoch = |identity: &Identity| {
-            let key = identity.certificate.key;
-            let key = KeyId {
-                epoch: key.epoch.checked_sub(1)?,
-                ..key
-            };
+        let find_epoch = |key: KeyId| {
             let later_records = (self.records.iter()).skip_while(|record| {
                 record
                     .as_revocation()
@@ -268,7 +264,16 @@ impl Authority {
             let mut chunks = later_records.filter_map(Record::as_hop_key_chunk);
             Some(chunks.find(|chunk| !is_superseded(chunk))?.epoch)
         };
-        let epochs = BTreeSet::from_iter(identities.iter().filter_map(find_epoch));
+        let replaced_keys = identities.iter().filter_map(|identity| {
+            let key = identity.certificate.key;
+            Some(KeyId {
+                epoch: key.epoch.checked_sub(1)?,
+                ..key
+            })
+        });
+        let last_revocation = self.records.iter().rev().find_map(Record::as_revocation);
+        let keys = replaced_keys.chain(last_revocation.map(|revocation| revocation.key));
+        let epochs = BTreeSet::from_iter(keys.filter_map(find_epoch));
         (self.records.iter())
             .filter(
                 |record| matches!(record, Record::HopKey(chunk) if epochs.contains(&chunk.epoch)),
@@ -287,7 +292,7 @@ impl Authority {
         let Some(last_chunk) = chunks.clone().max_by_key(|chunk| chunk.epoch) else {
             return file;
         };
-        let entry_kinds = list_entry_kinds(chunks);
+        let entry_kinds = list_entry_kinds(chunks.filter(|chunk| chunk.epoch == last_chunk.epoch));
         let revocations = (self.records.iter())
             .take_while(|record| record.as_hop_key_chunk() != Some(last_chunk))
             .filter(|record| record.as_revocation().is_some());
@@ -481,10 +486,7 @@ impl Authority {
             hop_key_activation_ms: self.hop_key.activation_ms,
             previous_hop_keys: self.previous_hop_keys.clone(),
             hop_key_records: (self.records.iter())
-                .filter(|record| match record {
-                    Record::Revocation(revocation) => revocation.key.unit == certificate.key.unit,
-                    record => matches!(record, Record::HopKey(_)),
-                })
+                .filter(|record| matches!(record, Record::HopKey(_) | Record::Revocation(_)))
                 .cloned()
                 .collect(),
             fallback_hop_key: HopKey(blake3::derive_key(

@@ -29,8 +29,8 @@ pub struct Identity {
     /// Oldest first. One of them is in use until `hop_key_activation_ms`.
     pub previous_hop_keys: Vec<ScheduledHopKey>,
     /// The chunks of the hop keys that may still be used. With them the unit can pass a key on to
-    /// a part of the mesh that has missed it, and does not change to it alone. Also the revocations
-    /// of the unit's earlier keys, so that a readmitted device repeats nothing that a thief has signed on it.
+    /// a part of the mesh that has missed it, and does not change to it alone. Also every revocation, so that no
+    /// hop key spreads without them, and a readmitted device repeats nothing that a thief has signed on it.
     pub hop_key_records: Vec<Record>,
     /// Never changes, so a unit that missed a new hop key can still ask for it.
     pub fallback_hop_key: HopKey,

@@ -26,7 +26,8 @@ use crate::shift_start::ShiftStart;
 use crate::storage::{DiskQueue, DiskReply, DiskRequest, PictureFile};
 use crate::submission::{
     MISSED_HOP_KEY_ERROR, STORE_TIMEOUT, SubmitReceipt, SubmitReply, assess_records, check_own_key,
-    check_own_time, describe_conflict, describe_key_refusal, describe_store_error, select_records,
+    check_own_retirement, check_own_time, describe_conflict, describe_key_refusal,
+    describe_store_error, select_records,
 };
 use crate::verifier::Verifier;
 use crate::warning::print_warning;
@@ -345,6 +346,7 @@ impl EventLoop {
                 status.signing,
                 state,
             )?;
+            check_own_retirement(self.credentials.identity.certificate.key, records, &status)?;
             check_own_time(&status)?;
             assess_records(records, state)
         })?;

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 
 use firemesh_log::{Certificate, Incident, Record, RecordSnapshot, decode_record_file};
-use firemesh_types::{ProtocolStatus, SigningState};
+use firemesh_types::{KeyId, ProtocolStatus, SigningState};
 use serde::{Deserialize, Serialize};
 
 use crate::essential_thread::spawn_essential_thread;
@@ -109,6 +109,30 @@ pub(crate) fn check_own_key(
     Err(describe_key_refusal(cause))
 }
 
+/// A hub refuses a retired key without saying why, so a node without neighbours may learn of that
+/// only from the file. `key` is its newest.
+pub(crate) fn check_own_retirement(
+    key: KeyId,
+    file: &[Record],
+    status: &ProtocolStatus,
+) -> Result<(), String> {
+    let is_alone = status.heard_relay_count == 0
+        && (status.backhaul.as_ref()).is_some_and(|backhaul| backhaul.peers.is_empty());
+    let find_cause = |record: &Record| match record {
+        Record::Revocation(other) if other.key.unit == key.unit && other.key >= key => {
+            Some("revoked")
+        }
+        Record::Certificate(other) if other.key.unit == key.unit && other.key > key => {
+            Some("replaced")
+        }
+        _ => None,
+    };
+    match file.iter().find_map(find_cause).filter(|_| is_alone) {
+        Some(cause) => Err(describe_key_refusal(cause)),
+        None => Ok(()),
+    }
+}
+
 /// Refuses a node that is outvoted, or hears only units with another time. A node that keeps the
 /// mesh's time against its receiver spreads records as usual.
 pub(crate) fn check_own_time(status: &ProtocolStatus) -> Result<(), String> {
@@ -171,6 +195,27 @@ pub(crate) fn assess_records(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn node_without_a_peer_refuses_a_file_that_retires_its_key() {
+        let mut authority = firemesh_log::Authority::new(&[1; 32], 500);
+        let first = (authority.enroll("Post", firemesh_types::UnitKind::Viewer, &[2; 32])).unwrap();
+        let key = first.certificate.key;
+        let second = authority.rotate(key.unit, 0, &[3; 32]).unwrap().certificate;
+        let file = [Record::Certificate(second.clone())];
+        let mut status = ProtocolStatus {
+            backhaul: Some(Default::default()),
+            ..ProtocolStatus::default()
+        };
+        assert!(
+            check_own_retirement(key, &file, &status)
+                .unwrap_err()
+                .contains("replaced")
+        );
+        assert_eq!(check_own_retirement(second.key, &file, &status), Ok(()));
+        status.heard_relay_count = 1;
+        assert_eq!(check_own_retirement(key, &file, &status), Ok(()));
+    }
 
     #[test]
     fn only_relay_refuses_records_only_if_its_peers_have_another_time() {

@@ -47,13 +47,16 @@ impl Authority {
                 && self.iter_hop_keys().all(|own| !chunk.has_key(&own.key))
         };
         let has_foreign_key = chunks.iter().any(is_foreign);
+        // An entry of its own is for the key that this copy knew, and does not name it.
+        let has_earlier_rotation = iter_certificates(&report.learned_records)
+            .any(|learned| learned.key.epoch > 0 && learned.hop_key_epoch < self.hop_key.epoch);
         // A discarded identity holds the hop key in use.
         let has_discarded_key = iter_certificates(&report.discarded_records)
             .next()
             .is_some();
         report.has_new_hop_key = has_discarded_key
             || match node_epoch == self.hop_key.epoch {
-                true => has_foreign_key || !self.is_newest_hop_key_right(),
+                true => has_foreign_key || has_earlier_rotation || !self.is_newest_hop_key_right(),
                 false => has_foreign_key || has_learned_keys,
             };
         if report.has_new_hop_key {

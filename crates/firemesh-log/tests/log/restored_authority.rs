@@ -331,3 +331,39 @@ fn file_does_not_grow_with_the_rotations_of_a_unit() {
     let lengths = Vec::from_iter((0..5).map(|_| operator.rotate_unit(1).len()));
     assert_eq!(lengths, [lengths[0]; 5]);
 }
+
+#[test]
+fn merge_brings_back_a_unit_whose_rotation_the_newest_hop_key_lacks() {
+    let mut operator = Operator::new(1, 4);
+    operator.rotate_unit(0);
+    let mut restored = operator.copy_authority();
+    operator.rotate_unit(0);
+    restored.revoke_unit(3);
+    let (mut node, identity) = (
+        Node::new(&restored.authority),
+        operator.identities.pop().unwrap(),
+    );
+    node.0
+        .push(Record::Certificate(identity.certificate.clone()));
+    let records = restored.merge_from(&node).unwrap().issued_records;
+    let can_unwrap = |record: &Record| matches!(record, Record::HopKey(chunk) if identity.unwrap_hop_key(chunk).is_some());
+    assert!(records.iter().any(can_unwrap));
+}
+
+#[test]
+fn readmission_and_identity_carry_every_revocation_with_their_hop_keys() {
+    let mut operator = Operator::new(1, 4);
+    operator.revoke_unit(1);
+    let revocation = operator.revoke_unit(2);
+    let file = operator.rotate_unit(1);
+    let identity = operator.identities.pop().unwrap();
+    for record in revocation
+        .iter()
+        .filter(|record| !matches!(record, Record::Certificate(_)))
+    {
+        assert!(
+            file.contains(record) && identity.hop_key_records.contains(record),
+            "{record:?}"
+        );
+    }
+}

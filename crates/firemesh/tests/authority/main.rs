@@ -183,9 +183,13 @@ fn rotation_of_a_revoked_unit_carries_the_hop_key_that_locks_it_out() {
 
 #[test]
 fn rotation_of_a_revoked_unit_carries_no_hop_key_of_another_change() {
+    // The file has B's revocation too, so it cuts off no unit that it does not retire.
+    assert_eq!(
+        list_epochs_of_replacement(&["revoke ca A", "revoke ca B"]),
+        [1, 2]
+    );
     for command in [
         "rotate ca B",
-        "revoke ca B",
         "rotate ca B --hop-key-at 2100-01-01T00:00:00Z",
     ] {
         let epochs = list_epochs_of_replacement(&["revoke ca A", command]);
