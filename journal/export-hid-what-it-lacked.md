@@ -9,6 +9,9 @@
 | No gap was listed after the last position | The record ended with it | It ends at the export | `time_since_the_last_stored_position_is_a_gap` |
 | After 2 s of a full disk, an export verified as "forged or damaged" | The next append followed a torn entry, or lacked the header | The next append first truncates the file, and restores the header | `failed_appends_cost_only_their_own_entries` |
 | The export of a wrong directory exited 0 | A directory without an `incident` file was accepted | It needs a node's file, and contents or a name of this incident | `directory_of_no_node_or_of_another_incident_is_refused` |
+| A rotation during a slow export made it `invalid` | The records were read first, and later entries needed newer ones | It copies each file only as far as it went before the records were read | `entries_that_arrive_during_a_slow_export_are_left_out` |
+| A gap read `no_fix` although the device had positions in it | Under 10 s of missing updates did not count | The updates without a fix must reach the gap's end | `gap_whose_last_updates_are_missing_is_not_for_lack_of_a_fix` |
+| GPX left out an emergency without a position, with exit status 0 | A waypoint needs one | It counts them, and exits 1 | `gpx_export_fails_for_an_alert_without_a_position` |
 | A hung disk could drop a segment's header, or messages behind positions | One limit covered all waiting appends | A file's first waiting append is kept, and messages have their own limit | `full_queue_keeps_the_start_of_a_segment_and_the_messages` |
 | An interrupted `history --output` left a short file, and `incident export` a hidden one | The first wrote in place | Both rename a visible `partial-*` | `failed_write_leaves_no_file` |
 

@@ -13,3 +13,8 @@ and a nearly full disk does not reduce the archive below it. So the old history 
 **Cost.** Such a node keeps its larger archive until `archive-allowance` is deleted or the incident changes.
 
 **Test.** `history_that_an_earlier_release_kept_beyond_the_limit_outlasts_the_upgrade`.
+
+## The alert log went first
+
+A second model found that the old release had numbered only its alert log, so the newest alerts and messages counted as older than every segment. The allowance also holds the number after the old segments,
+and no alert file is removed before them. Test: `alert_log_of_an_earlier_release_outlasts_the_segments_of_its_time`.

@@ -104,6 +104,21 @@ fn history_that_an_earlier_release_kept_beyond_the_limit_outlasts_the_upgrade() 
     }
 }
 
+#[test]
+fn alert_log_of_an_earlier_release_outlasts_the_segments_of_its_time() {
+    let path = tempfile::tempdir().unwrap();
+    let path = path.path();
+    fs::write(path.join("archive-0-alerts"), "newest\n").unwrap();
+    (0..300).for_each(|slot| fs::write(path.join(format!("history-{slot}")), [2]).unwrap());
+    let (mut directory, _) = open_archive(path, 1);
+    (0..300).for_each(|slot| directory.remove_file(StateFile::History(slot)).unwrap());
+    let has_file = |name: &str| path.join(format!("archive-{name}")).exists();
+    expire_segments(&mut directory, &Vec::from_iter(300..800), 1);
+    assert!(has_file("0-alerts") && !has_file("1-0") && has_file("300-299"));
+    expire_segments(&mut directory, &Vec::from_iter(800..900), 1);
+    assert!(!has_file("0-alerts"));
+}
+
 /// Cuts the last byte off the next write, as a full disk does.
 struct ShortWrites {
     directory: PathBuf,

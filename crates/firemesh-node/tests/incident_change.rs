@@ -46,6 +46,29 @@ fn first_start_with_the_wrong_keys_loses_nothing() {
 }
 
 #[test]
+fn each_incident_has_its_own_counter_and_returns_beside_a_users_file() {
+    let (directory, roster, other_roster) = prepare_directory();
+    let open_state = |roster| {
+        StateDirectory::open_for_incident(directory.path(), roster, verify_contents, None).unwrap()
+    };
+    let first_counter = open_state(&roster).stored.counter;
+    let mut state = open_state(&other_roster);
+    assert!(state.stored.counter.is_empty() && !first_counter.is_empty());
+    state.counter.store(b"second").unwrap();
+    drop(state);
+    let id = hex::encode(&roster.incident.authority_public_key[..8]);
+    fs::write(
+        directory.path().join(format!("incident-{id}/notes.txt")),
+        "",
+    )
+    .unwrap();
+    for _ in 0..2 {
+        assert_eq!(open_state(&roster).stored.counter, first_counter);
+        assert_eq!(open_state(&other_roster).stored.counter, b"second");
+    }
+}
+
+#[test]
 fn damaged_file_ends_are_not_taken_for_another_incident() {
     let (directory, roster, _) = prepare_directory();
     fs::remove_file(directory.path().join("records")).unwrap();
@@ -92,8 +115,9 @@ fn full_disk_takes_a_new_incident() {
         verify_contents,
         Some(disk),
     );
-    let stored = state.unwrap().stored;
-    assert!(stored.history_segments.is_empty() && !stored.counter.is_empty());
+    let mut state = state.unwrap();
+    assert!(state.stored.history_segments.is_empty() && directory.path().join("counter").exists());
+    state.counter.store(b"slots").unwrap();
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::fmt;
 use std::fs;
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use firemesh_types::Slot;
@@ -18,6 +18,7 @@ use rustix::fs::StatVfs;
 use serde::Deserialize;
 
 use super::alert_losses::{ALERT_LOSSES_FILE_NAME, AlertLosses, LostEntries};
+use super::allowance::Allowance;
 use super::disk::{Disk, ignore_not_found, list_files};
 use super::reserve::replace_with_reserve;
 use crate::warning::ThrottledWarning;
@@ -44,11 +45,13 @@ pub struct Archive {
     disk: Arc<Disk>,
     max_bytes: u64,
     /// What an earlier release kept outside the limit. A lack of free space does not reduce it.
-    allowance_bytes: u64,
+    allowance: Allowance,
     /// Read at the first write, so that a day of files does not delay the boot.
     index: Mutex<Option<Index>>,
     /// The first slot after all segments that this boot has removed, or 0.
     retained_slot: AtomicU64,
+    /// This boot has removed a file for the file system's sake, and not for `max_bytes`.
+    has_lacked_room: AtomicBool,
 }
 
 #[derive(Default)]
@@ -57,6 +60,9 @@ struct Index {
     files: Vec<(ArchiveFile, u64)>,
     used_bytes: u64,
     next_number: u64,
+    /// No alert file is removed before the segments below this number.
+    min_alert_number: u64,
+    has_lacked_room: bool,
     /// `None` after a boot or a failed write, because the last line may be torn.
     open_alert_file: Option<ArchiveFile>,
     losses: AlertLosses,
@@ -103,13 +109,14 @@ impl Default for HistoryConfig {
 }
 
 impl Archive {
-    pub(super) fn new(disk: Arc<Disk>, config: HistoryConfig, allowance_bytes: u64) -> Self {
+    pub(super) fn new(disk: Arc<Disk>, config: HistoryConfig, allowance: Allowance) -> Self {
         Self {
             disk,
-            max_bytes: (u64::from(config.max_disk_mib) << 20).saturating_add(allowance_bytes),
-            allowance_bytes,
+            max_bytes: (u64::from(config.max_disk_mib) << 20).saturating_add(allowance.byte_count),
+            allowance,
             index: Mutex::default(),
             retained_slot: AtomicU64::new(0),
+            has_lacked_room: AtomicBool::new(false),
         }
     }
 
@@ -127,7 +134,7 @@ impl Archive {
         })
     }
 
-    /// The file is not synced, because whatever a power loss takes is filled again.
+    /// Returns once the file is durable, because the peer that has its bundles may be gone after a power loss.
     pub(crate) fn add_filled_segment(
         &self,
         first_slot: Slot,
@@ -143,9 +150,10 @@ impl Archive {
             let path = self.disk.path.join(FILLING_FILE_NAME);
             ignore_not_found(fs::remove_file(&path))?;
             self.disk.append_to_file(FILLING_FILE_NAME, bytes)?;
+            self.disk.sync_file(FILLING_FILE_NAME)?;
             fs::rename(path, self.disk.path.join(file.to_string()))?;
             index.add_file(*added_file.insert(file), bytes.len() as u64);
-            Ok(())
+            self.disk.sync_directory()
         })?;
         Ok(added_file.expect("the update has run"))
     }
@@ -153,6 +161,10 @@ impl Archive {
     /// Filling an earlier slot, which the archive has removed for room, would remove a later one.
     pub(crate) fn get_retained_slot(&self) -> Slot {
         self.retained_slot.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn has_lacked_room(&self) -> bool {
+        self.has_lacked_room.load(Ordering::Relaxed)
     }
 
     pub fn append_alerts(&self, lines: &[u8]) -> io::Result<()> {
@@ -190,11 +202,15 @@ impl Archive {
         let mut guard = self.index.lock().unwrap_or_else(PoisonError::into_inner);
         let index = match &mut *guard {
             Some(index) => index,
-            None => guard.insert(Index::read(&self.disk.path)?),
+            None => guard.insert(Index {
+                min_alert_number: self.allowance.end_number,
+                ..Index::read(&self.disk.path)?
+            }),
         };
         let limits = self.compute_limits(index, &rustix::fs::fstatvfs(&self.disk.directory)?);
         let mut result = add_bytes(index);
         let removed_files = index.take_excess_files(limits);
+        (self.has_lacked_room).store(index.has_lacked_room, Ordering::Relaxed);
         for file in removed_files
             .iter()
             .filter(|file| file.first_slot.is_none())
@@ -223,7 +239,7 @@ impl Archive {
         let spare_bytes = (space.f_bavail * space.f_frsize).saturating_sub(min_free_bytes);
         Limits {
             max_bytes: self.max_bytes,
-            available_bytes: (index.used_bytes + spare_bytes).max(self.allowance_bytes),
+            available_bytes: (index.used_bytes + spare_bytes).max(self.allowance.byte_count),
             available_file_count: count_available_files(
                 index.files.len() as u64,
                 space.f_files,
@@ -277,6 +293,7 @@ impl Index {
                 } else if is_alert_file && alert_bytes <= PROTECTED_ALERT_BYTES {
                     continue;
                 }
+                self.has_lacked_room = true;
                 (self.warning)
                     .print("the disk is nearly full, so the oldest history is removed early");
             }
@@ -294,7 +311,12 @@ impl Index {
         let mut filled = Vec::from_iter(self.files.iter().filter(|(file, _)| file.is_filled));
         filled.sort_by_key(|(file, _)| file.first_slot);
         let (mut files, mut min_slot) = (Vec::with_capacity(self.files.len()), Slot::MAX);
-        for entry in self.files.iter().rev().filter(|(file, _)| !file.is_filled) {
+        let mut others = Vec::from_iter(self.files.iter().filter(|(file, _)| !file.is_filled));
+        others.sort_by_key(|(file, _)| match file.first_slot {
+            Some(_) => file.number,
+            None => file.number.max(self.min_alert_number),
+        });
+        for entry in others.into_iter().rev() {
             min_slot = min_slot.min(entry.0.first_slot.unwrap_or(Slot::MAX));
             let take_later = || filled.pop_if(|(file, _)| file.first_slot > Some(min_slot));
             files.extend(std::iter::from_fn(take_later));
@@ -388,6 +410,7 @@ pub(super) fn round_to_blocks(length: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::storage::{DiskObserver, DiskStep, StateDirectory};
 
     const NO_LIMITS: Limits = Limits {
         max_bytes: u64::MAX,
@@ -424,7 +447,7 @@ mod tests {
             take_names(&mut index, limit_bytes(0)),
             ["archive-0-alerts", "archive-2-20"]
         );
-        assert_eq!(index.used_bytes, PROTECTED_ALERT_BYTES);
+        assert!(index.used_bytes == PROTECTED_ALERT_BYTES && index.has_lacked_room);
     }
 
     #[test]
@@ -459,6 +482,31 @@ mod tests {
             "5-100",
         ];
         assert_eq!(names, expected.map(|name| format!("{PREFIX}{name}")));
+    }
+
+    #[test]
+    fn filled_segment_is_synced_before_it_gets_its_name() {
+        struct StepLog(Mutex<Vec<String>>);
+        impl DiskObserver for StepLog {
+            fn observe_step(&self, step: DiskStep<'_>) -> io::Result<()> {
+                self.0.lock().unwrap().push(format!("{step:?}"));
+                Ok(())
+            }
+        }
+        let (directory, log) = (
+            tempfile::tempdir().unwrap(),
+            Arc::new(StepLog(Mutex::default())),
+        );
+        let mut state = StateDirectory::open(directory.path(), Some(log.clone())).unwrap();
+        let archive = state.directory.open_archive(HistoryConfig::default());
+        log.0.lock().unwrap().clear();
+        archive.add_filled_segment(20, &[2]).unwrap();
+        let expected = [
+            r#"Written("filled.tmp")"#,
+            r#"FileSynced("filled.tmp")"#,
+            "DirectorySynced",
+        ];
+        assert_eq!(*log.0.lock().unwrap(), expected);
     }
 
     #[test]

@@ -14,7 +14,9 @@ use firemesh_log::archive::FILE_HEADER;
 use firemesh_proto::{StateFile, StoredState};
 use firemesh_types::PictureEntry;
 
-use super::allowance::{MIN_ARCHIVING_VERSION, measure_allowance, read_allowance, store_allowance};
+use super::allowance::{
+    Allowance, MIN_ARCHIVING_VERSION, measure_allowance, read_allowance, store_allowance,
+};
 use super::archive::{Archive, HistoryConfig};
 use super::counter::{COUNTER_FILE_NAME, CounterFile};
 use super::disk::{Disk, DiskObserver, ignore_not_found, list_files, read_file_instance_id};
@@ -31,7 +33,7 @@ pub struct StateDirectory {
     appended_files: BTreeSet<StateFile>,
     /// The files whose last append failed, each with its length before that append.
     intact_lengths: BTreeMap<StateFile, u64>,
-    allowance_bytes: u64,
+    allowance: Allowance,
     /// Of the records or the heads at the start, whichever is longer.
     boot_file_length: usize,
 }
@@ -69,9 +71,14 @@ impl StateDirectory {
         verify_contents: VerifyContents,
         observer: Option<Arc<dyn DiskObserver>>,
     ) -> anyhow::Result<OpenedState> {
-        let state = Self::open(path, observer.clone())?;
-        let has_moved = select_incident(&state.directory.disk, roster, verify_contents)
-            .with_context(|| format!("cannot set another incident aside in {}", path.display()))?;
+        let mut state = Self::open(path, observer.clone())?;
+        let has_moved = select_incident(
+            &state.directory.disk,
+            roster,
+            verify_contents,
+            &mut state.counter,
+        )
+        .with_context(|| format!("cannot set another incident aside in {}", path.display()))?;
         if !has_moved {
             return Ok(state);
         }
@@ -138,11 +145,7 @@ impl StateDirectory {
 
     /// From now on, a removed history segment moves to the returned archive.
     pub fn open_archive(&mut self, config: HistoryConfig) -> Arc<Archive> {
-        let archive = Arc::new(Archive::new(
-            Arc::clone(&self.disk),
-            config,
-            self.allowance_bytes,
-        ));
+        let archive = Arc::new(Archive::new(Arc::clone(&self.disk), config, self.allowance));
         Arc::clone(self.archive.insert(archive))
     }
 
@@ -179,7 +182,7 @@ impl StateDirectory {
             directory,
             observer,
         });
-        let allowance_bytes = upgrade_version(&disk)?;
+        let allowance = upgrade_version(&disk)?;
         let (counter, counter_bytes) = CounterFile::open(Arc::clone(&disk));
         let load_file = |file| disk.read_boot_file(&format_file_name(file));
         let stored = StoredState {
@@ -195,7 +198,7 @@ impl StateDirectory {
             archive: None,
             appended_files: BTreeSet::new(),
             intact_lengths: BTreeMap::new(),
-            allowance_bytes,
+            allowance,
             boot_file_length: stored.records.len().max(stored.heads.len()),
         };
         Ok(OpenedState {
@@ -206,9 +209,8 @@ impl StateDirectory {
     }
 }
 
-/// Returns the archive's allowance in bytes.
-fn upgrade_version(disk: &Disk) -> anyhow::Result<u64> {
-    let mut allowance_bytes = read_allowance(disk);
+fn upgrade_version(disk: &Disk) -> anyhow::Result<Allowance> {
+    let mut allowance = read_allowance(disk);
     let version = disk.read_boot_file(VERSION_FILE_NAME);
     let number = (str::from_utf8(&version).ok()).and_then(|text| {
         text.trim_end()
@@ -235,11 +237,11 @@ fn upgrade_version(disk: &Disk) -> anyhow::Result<u64> {
             None => disk.replace_file(VERSION_FILE_NAME, text.as_bytes()),
         };
         let mut result = Ok(());
-        if allowance_bytes == 0 && number.is_none_or(|number| number < MIN_ARCHIVING_VERSION) {
-            allowance_bytes = measure_allowance(disk)?;
+        if allowance.byte_count == 0 && number.is_none_or(|number| number < MIN_ARCHIVING_VERSION) {
+            allowance = measure_allowance(disk)?;
             // If this fails, the old version makes the next start measure again.
-            if allowance_bytes > 0 {
-                result = store_allowance(disk, allowance_bytes);
+            if allowance.byte_count > 0 {
+                result = store_allowance(disk, allowance);
             }
         }
         if let Err(error) = result.and_then(store_version) {
@@ -249,7 +251,7 @@ fn upgrade_version(disk: &Disk) -> anyhow::Result<u64> {
             ));
         }
     }
-    Ok(allowance_bytes)
+    Ok(allowance)
 }
 
 pub(crate) fn list_history_segments(path: &Path) -> io::Result<Vec<u64>> {

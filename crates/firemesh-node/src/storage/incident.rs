@@ -10,6 +10,7 @@ use firemesh_proto::StateFile;
 
 use super::alert_losses::ALERT_LOSSES_FILE_NAME;
 use super::archive::PREFIX as ARCHIVE_PREFIX;
+use super::counter::{COUNTER_FILE_NAME, CounterFile};
 use super::directory::{HISTORY_PREFIX, VERSION_FILE_NAME, format_file_name};
 use super::disk::{Disk, ignore_not_found, list_files};
 use super::reserve::release_reserve;
@@ -33,6 +34,7 @@ pub(super) fn select_incident(
     disk: &Disk,
     roster: &Roster,
     verify_contents: VerifyContents,
+    counter: &mut CounterFile,
 ) -> io::Result<bool> {
     let key = &roster.incident.authority_public_key;
     let stored_key = read_authority_key(&disk.path);
@@ -43,12 +45,27 @@ pub(super) fn select_incident(
         None => (verify_contents(&disk.path, roster) == Some(false))
             .then(|| unknown_subdirectory.clone()),
     };
+    let own_subdirectory = get_subdirectory(&disk.path, key);
+    let counter_path = disk.path.join(COUNTER_FILE_NAME);
     let mut has_moved = false;
     if let Some(subdirectory) = other_subdirectory {
         // On a full disk, the new incident's files need the space.
         release_reserve(disk)?;
         (DirBuilder::new().recursive(true).mode(0o700)).create(&subdirectory)?;
-        has_moved = move_files(&disk.path, &subdirectory)?;
+        let is_returning = own_subdirectory.exists()
+            || verify_contents(&unknown_subdirectory, roster) == Some(true);
+        // Without its copy, that incident returns as on an empty disk.
+        if !subdirectory.join(COUNTER_FILE_NAME).exists() {
+            let _ = fs::copy(&counter_path, subdirectory.join(COUNTER_FILE_NAME))
+                .and_then(|_| File::open(subdirectory.join(COUNTER_FILE_NAME))?.sync_all());
+        }
+        // Under another slot length its slots may lie decades ahead. The file stays, because a full
+        // disk may have no room for another.
+        if !is_returning {
+            let _ = counter.store(&[]);
+        }
+        move_files(&disk.path, &subdirectory)?;
+        has_moved = true;
         ignore_not_found(fs::remove_file(disk.path.join(INCIDENT_FILE_NAME)))?;
         disk.sync_directory()?;
         let path = subdirectory.display();
@@ -60,13 +77,15 @@ pub(super) fn select_incident(
         // A full or read-only disk must not stop the node, and the next start tries again.
         let _ = disk.replace_file(INCIDENT_FILE_NAME, &contents);
     }
-    let own_subdirectory = get_subdirectory(&disk.path, key);
     if !own_subdirectory.exists() && verify_contents(&unknown_subdirectory, roster) == Some(true) {
         fs::rename(unknown_subdirectory, &own_subdirectory)?;
     }
     if own_subdirectory.exists() {
+        let renaming = fs::rename(own_subdirectory.join(COUNTER_FILE_NAME), counter_path);
+        has_moved |= ignore_not_found(renaming.map(|()| true))?;
         has_moved |= move_files(&own_subdirectory, &disk.path)?;
-        fs::remove_dir(own_subdirectory)?;
+        // It stays if the user has put a file there.
+        let _ = fs::remove_dir(own_subdirectory);
     }
     Ok(has_moved)
 }
@@ -108,7 +127,6 @@ fn move_files(from: &Path, to: &Path) -> io::Result<bool> {
     Ok(!names.is_empty())
 }
 
-/// The counter stays, because a full disk may have no room for another, and it only forbids slots.
 /// Any other file may be the user's, because the state directory may hold `node.toml` too.
 fn is_incident_file(name: &str) -> bool {
     let files = [

@@ -96,6 +96,10 @@ impl<'a> PositionRow<'a> {
 }
 
 impl<'a> AlertRow<'a> {
+    pub fn has_position(&self) -> bool {
+        self.latitude_deg.and(self.longitude_deg).is_some()
+    }
+
     pub fn new(transition: &'a AlertTransition) -> Self {
         let alert = &transition.alert;
         Self {

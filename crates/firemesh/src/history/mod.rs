@@ -154,7 +154,7 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
         print_omission(positions.invalid_count, "bundles with an invalid signature");
         return Ok(ExitCode::from(u8::from(positions.invalid_count > 0)));
     }
-    let (row_count, invalid_count) = if arguments.messages {
+    let (row_count, omitted_count) = if arguments.messages {
         ensure!(
             !matches!(select_format(arguments), Format::Gpx),
             "the format of messages is csv or geojson"
@@ -179,7 +179,13 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
             formats::write_alerts(format, &rows, output)
         })?;
         print_omission(unreadable_count, "unreadable lines of the alert log");
-        (rows.len(), 0)
+        let is_gpx = matches!(select_format(arguments), Format::Gpx);
+        let omitted_count = (rows.iter().filter(|row| is_gpx && !row.has_position())).count();
+        print_omission(
+            omitted_count,
+            "alerts without a position, which csv and geojson have,",
+        );
+        (rows.len(), omitted_count)
     };
     let segment_times_ms =
         (reader.list_segment_times_ms(UnixMs::MAX)).with_context(describe_state_error)?;
@@ -198,7 +204,7 @@ pub fn export_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> 
     let has_unwritten =
         print_lost_entries(losses.unwritten, &times_ms, "the disk did not take them");
     // Without --from, the range starts with the oldest held entry.
-    let is_incomplete = invalid_count > 0
+    let is_incomplete = omitted_count > 0
         || has_unwritten
         || has_expired && (arguments.from.is_some() || row_count == 0);
     Ok(ExitCode::from(u8::from(is_incomplete)))

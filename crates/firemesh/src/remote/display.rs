@@ -174,10 +174,10 @@ pub fn format_status(status: &Status) -> String {
 
 fn describe_fill(fill: FillStatus) -> String {
     let state = match fill.pending_window_count {
-        _ if fill.is_complete => match fill.retained_from_ms.and_then(try_format_time) {
-            Some(time) => format!("has had no room for the history before {time}"),
-            None => "has all that the connected peers hold".to_owned(),
-        },
+        0 if let Some(time) = fill.retained_from_ms.and_then(try_format_time) => {
+            format!("has had no room for the history before {time}")
+        }
+        _ if fill.is_complete => "has all that the connected peers hold".to_owned(),
         0 => "waits for a peer, or for a hub with a lower history.fill_hours".to_owned(),
         count => format!("{} s left to compare or fetch", 10 * count),
     };

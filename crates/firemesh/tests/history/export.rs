@@ -1,13 +1,14 @@
 //! `firemesh incident` on stored files.
 
 use std::fs::{self, Permissions};
+use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use firemesh_log::{Roster, decode_bundle, encode_bundle};
+use firemesh_log::{Identity, Roster, archive, decode_bundle, encode_bundle};
 use firemesh_node::history::HistoryReader;
-use firemesh_node::history::export::verify_export;
+use firemesh_node::history::export::{verify_export, write_export};
 use tempfile::TempDir;
 
 use crate::synthetic::*;
@@ -273,4 +274,41 @@ fn directory_of_no_node_or_of_another_incident_is_refused() {
             assert!(get_stderr(&output).contains(expected), "{output:?}");
         }
     }
+}
+
+#[test]
+fn entries_that_arrive_during_a_slow_export_are_left_out() {
+    /// Once the records are read, the node stores entries under a key that they lack.
+    struct SlowOutput<'a>(Vec<u8>, &'a Path);
+    impl Write for SlowOutput<'_> {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            let mut entry = Vec::new();
+            archive::append_entry(&mut entry, b"unknown");
+            let line = b"{\"message\":\"00\"}\n".to_vec();
+            let segment_name = format!("history-{}", FIRST_SLOT + 580);
+            for (name, bytes) in [(&*segment_name, entry), ("archive-99-alerts", line)] {
+                (fs::File::options().append(true).open(self.1.join(name)))?.write_all(&bytes)?;
+            }
+            self.0.write(bytes)
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+    let directory = create_history(|_| {});
+    let (state, roster) = (
+        directory.path().join("state"),
+        read_roster(directory.path()),
+    );
+    fs::write(state.join("archive-99-alerts"), "{}\n").unwrap();
+    let identity = Identity::decode(&fs::read(directory.path().join("identity.key")).unwrap());
+    let mut output = SlowOutput(Vec::new(), &state);
+    write_export(&state, &roster, &identity.unwrap(), &mut output).unwrap();
+    let report = verify_export(&output.0[..], &roster.incident.authority_public_key, None).unwrap();
+    assert_eq!(
+        (report.invalid_message_count, report.bundles.unreadable),
+        (0, 0)
+    );
+    assert_eq!((report.alert_count, report.bundles.authentic), (1, 300));
 }

@@ -171,3 +171,19 @@ fn gpx_is_well_formed_with_characters_that_xml_forbids() {
     let name = gpx.descendants().find(|node| node.has_tag_name("name"));
     assert_eq!(name.unwrap().text(), Some("<a b c d: overdue raised"));
 }
+
+#[test]
+fn gpx_export_fails_for_an_alert_without_a_position() {
+    let directory = create_history(|_| {});
+    log_alert(directory.path(), 1, None, (10, "Crew 1")).unwrap();
+    let path = directory.path().join("state/archive-15-alerts");
+    fs::write(
+        &path,
+        fs::read_to_string(&path).unwrap().replace("39.9", "null"),
+    )
+    .unwrap();
+    assert!(run_history(directory.path(), "--alerts").status.success());
+    let output = run_history(directory.path(), "--alerts --format gpx");
+    assert!(get_stderr(&output).contains("alerts without a position"));
+    assert_eq!(output.status.code(), Some(1));
+}

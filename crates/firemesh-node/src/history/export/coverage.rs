@@ -1,5 +1,7 @@
 //! When one unit has updates and positions, in memory that grows only with its gaps.
 
+use std::collections::BTreeMap;
+
 use firemesh_log::{Incident, Run};
 use firemesh_types::UnixMs;
 use serde::Serialize;
@@ -26,6 +28,8 @@ pub enum GapCause {
 pub(super) struct UnitCoverage {
     updates: Intervals,
     positions: Intervals,
+    /// By the time of the last fix, which an update without a new one repeats: until when there was none.
+    no_fix_ends_ms: BTreeMap<UnixMs, UnixMs>,
 }
 
 /// None has a gap inside. They may overlap, in any order.
@@ -36,15 +40,29 @@ impl UnitCoverage {
     pub fn add_run(&mut self, incident: &Incident, run: &Run) {
         for update in run.updates.iter().rev() {
             (self.updates).add_interval([incident.to_start_ms(update.slot()); 2]);
-            if let Some(fix) = update.update().report.fix {
+            let report = update.update().report;
+            if let Some(fix) = report.fix {
                 self.positions.add_interval([fix.time_ms; 2]);
             }
+            if !report.has_fix {
+                // The next run's first fix is from before the end of its slot.
+                let end_ms = incident.to_start_ms(update.slot().saturating_add(2));
+                self.add_no_fix_time(report.fix.map_or(UnixMs::MIN, |fix| fix.time_ms), end_ms);
+            }
         }
+    }
+
+    fn add_no_fix_time(&mut self, last_fix_ms: UnixMs, end_ms: UnixMs) {
+        let known_end_ms = self.no_fix_ends_ms.entry(last_fix_ms).or_insert(end_ms);
+        *known_end_ms = end_ms.max(*known_end_ms);
     }
 
     pub fn merge(&mut self, other: Self) {
         self.updates.0.extend(other.updates.0);
         self.positions.0.extend(other.positions.0);
+        for (last_fix_ms, end_ms) in other.no_fix_ends_ms {
+            self.add_no_fix_time(last_fix_ms, end_ms);
+        }
     }
 
     /// Returns the times of the first and the last position, and the gaps within `times_ms`.
@@ -57,6 +75,10 @@ impl UnitCoverage {
             let lacks_update = update_gaps
                 .get(index)
                 .is_some_and(|other| other[0] < gap[1]);
+            // Updates that are missing for too short a time to be a gap may have had the first new fixes.
+            let no_fix_end = self.no_fix_ends_ms.range(..=gap[0]).next_back();
+            let lacks_update = lacks_update
+                || gap[1] < times_ms[1] && no_fix_end.is_none_or(|(_, end_ms)| *end_ms < gap[1]);
             Gap {
                 times_ms: gap,
                 cause: [GapCause::NoFix, GapCause::NoUpdate][usize::from(lacks_update)],
@@ -104,6 +126,7 @@ mod tests {
         let coverage = UnitCoverage {
             updates: Intervals(vec![[0, 50_000], [70_000, 90_000]]),
             positions: Intervals(vec![[0, 10_000], [30_000, 35_000], [70_000, 90_000]]),
+            no_fix_ends_ms: BTreeMap::from([(10_000, 30_000), (35_000, 50_000)]),
         };
         let gaps = coverage.summarize([0, 90_000]).1.into_iter();
         assert_eq!(
@@ -112,6 +135,19 @@ mod tests {
                 ([10_000, 30_000], GapCause::NoFix),
                 ([35_000, 70_000], GapCause::NoUpdate)
             ]
+        );
+    }
+
+    #[test]
+    fn gap_whose_last_updates_are_missing_is_not_for_lack_of_a_fix() {
+        let coverage = UnitCoverage {
+            updates: Intervals(vec![[0, 40_000]]),
+            positions: Intervals(vec![[0, 10_000], [30_000, 40_000]]),
+            no_fix_ends_ms: BTreeMap::from([(10_000, 24_000)]),
+        };
+        assert_eq!(
+            coverage.summarize([0, 40_000]).1[0].cause,
+            GapCause::NoUpdate
         );
     }
 

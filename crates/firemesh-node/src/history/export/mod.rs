@@ -66,6 +66,20 @@ pub fn write_export(
 ) -> io::Result<[u8; 32]> {
     let reader = HistoryReader::open_checked(state_directory, roster)?;
     let segments = list_segments(state_directory)?;
+    let log_files = list_archive_files(state_directory)?.into_iter();
+    let log_names =
+        (log_files.filter(|file| file.first_slot.is_none())).map(|file| file.to_string());
+    // The records come first, so what is appended after these lengths may need a key that they lack.
+    let read_length = |name: &str| {
+        fs::metadata(state_directory.join(name))
+            .map_or(usize::MAX, |metadata| metadata.len() as usize)
+    };
+    let segment_lengths = Vec::from_iter(
+        segments
+            .iter()
+            .map(|segment| read_length(&segment.file_name)),
+    );
+    let logs = Vec::from_iter(log_names.map(|name| (read_length(&name), name)));
     let read_file = |name: &str| ignore_not_found(fs::read(state_directory.join(name)));
     let mut hasher = blake3::Hasher::new();
     output.write_all(&MAGIC)?;
@@ -90,8 +104,10 @@ pub fn write_export(
         certificate: &Record::Certificate(identity.certificate.clone()).encode(),
         slots: first_slot.zip(last_slot).map(Into::into),
     })?;
-    for segment in &segments {
-        let bytes = &segment.read_bytes(state_directory)?;
+    for (segment, length) in segments.iter().zip(segment_lengths) {
+        let mut bytes = segment.read_bytes(state_directory)?;
+        bytes.truncate(length);
+        let bytes = &bytes;
         let marks = archive::split_time_marks(bytes).1;
         if !bytes.is_empty() {
             write_section(Section::File {
@@ -101,11 +117,13 @@ pub fn write_export(
             })?;
         }
     }
-    let log_files = list_archive_files(state_directory)?.into_iter();
-    let log_names =
-        (log_files.filter(|file| file.first_slot.is_none())).map(|file| file.to_string());
-    for name in log_names.chain([ALERT_LOSSES_FILE_NAME.to_owned()]) {
-        let bytes = &read_file(&name)?;
+    for (length, name) in logs
+        .into_iter()
+        .chain([(usize::MAX, ALERT_LOSSES_FILE_NAME.to_owned())])
+    {
+        let mut bytes = read_file(&name)?;
+        bytes.truncate(length);
+        let bytes = &bytes;
         if !bytes.is_empty() {
             write_section(Section::File {
                 name: &name,

@@ -200,14 +200,19 @@ impl Filler {
         let is_listed = |source: &Source| {
             source.listed_at.is_some() && !source.has_more_changes && !source.is_filling
         };
+        let retained_from_ms = Some(self.incident.to_start_ms(self.store.get_retained_slot()))
+            .filter(|from_ms| {
+                view.time_ms
+                    .is_some_and(|time_ms| *from_ms > time_ms - self.horizon_ms)
+            });
+        // The operator has chosen the limit, and not a full disk.
+        let lacks_room = retained_from_ms.is_some() && self.store.has_lacked_room();
         (self.horizon_ms > 0).then(|| FillStatus {
-            is_complete: pending_count == 0 && sources.map(is_listed).min() == Some(true),
+            is_complete: pending_count == 0
+                && !lacks_room
+                && sources.map(is_listed).min() == Some(true),
             pending_window_count: pending_count as u64,
-            retained_from_ms: Some(self.incident.to_start_ms(self.store.get_retained_slot()))
-                .filter(|from_ms| {
-                    view.time_ms
-                        .is_some_and(|time_ms| *from_ms > time_ms - self.horizon_ms)
-                }),
+            retained_from_ms,
             ..self.status
         })
     }

@@ -75,6 +75,10 @@ impl Store {
         })
     }
 
+    pub fn has_lacked_room(&self) -> bool {
+        self.archive.has_lacked_room()
+    }
+
     pub fn get_retained_slot(&self) -> Slot {
         self.archive.get_retained_slot()
     }
