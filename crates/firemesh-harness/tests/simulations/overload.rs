@@ -145,29 +145,45 @@ fn a_node_that_restarts_under_overload_shows_no_older_update() {
     }
 }
 
-/// Known issue "Emergencies on an overloaded slow channel".
+/// Runs 93 units on an IP channel that carries a fraction of their updates, and asserts that only those are late.
+fn assert_records_cross_six_overloaded_hops(events: &str) {
+    let simulate_seed = |seed| {
+        simulate_text(&format!(
+            r#"
+            name = "test"
+            seed = {seed}
+            duration_s = 55
+            channel = {{ radio = "ip", bitrate_bps = 330_000 }}
+            jammer = [{{ pattern = "random", loss = 0.4 }}]
+            group = [
+                {{ name = "crews", kind = "crew", count = 86, layout = {{ shape = "line", from_m = [-24000, 0], to_m = [24000, 0] }} }},
+                {{ name = "repeaters", kind = "repeater", count = 7, layout = {{ shape = "line", from_m = [-24000, 0], to_m = [24000, 0] }} }},
+            ]
+            event = [{events}]"#
+        ))
+    };
+    let reports: Vec<_> = SEEDS.into_par_iter().map(simulate_seed).collect();
+    for report in &reports {
+        assert_only_known_violations(report, &[LateUpdate]);
+        let late_count = report.promises[&Promise::Delivery].violations;
+        assert!(late_count > 0, "no overload");
+    }
+}
+
 #[test]
-#[should_panic(expected = "an emergency is late")]
 fn emergencies_cross_six_hops_of_an_overloaded_slow_channel_in_time() {
-    let report = simulate_text(
-        r#"
-        name = "test"
-        duration_s = 55
-        channel = { radio = "ip", bitrate_bps = 330_000 }
-        jammer = [{ pattern = "random", loss = 0.4 }]
-        group = [
-            { name = "crews", kind = "crew", count = 86, layout = { shape = "line", from_m = [-24000, 0], to_m = [24000, 0] } },
-            { name = "repeaters", kind = "repeater", count = 7, layout = { shape = "line", from_m = [-24000, 0], to_m = [24000, 0] } },
-        ]
-        event = [
-            { at_s = 25, action = "emergency", group = "crews", count = 1 },
-            { at_s = 35, action = "emergency", group = "crews", count = 1 },
-            { at_s = 45, action = "emergency", group = "crews", count = 1 },
-        ]"#,
+    assert_records_cross_six_overloaded_hops(
+        r#"{ at_s = 25, action = "emergency", group = "crews", count = 1 },
+        { at_s = 35, action = "emergency", group = "crews", count = 1 },
+        { at_s = 45, action = "emergency", group = "crews", count = 1 }"#,
     );
-    assert_only_known_violations(&report, &[LateUpdate, Clause::LateMessage]);
-    let late_count = report.promises[&Promise::Messages].violations;
-    assert_eq!(late_count, 0, "an emergency is late");
+}
+
+#[test]
+fn revocations_cross_six_hops_of_an_overloaded_slow_channel_in_time() {
+    assert_records_cross_six_overloaded_hops(
+        r#"{ at_s = 25, action = "revoke", group = "crews", count = 3 }"#,
+    );
 }
 
 /// Runs 84 units on an IP channel that is about two thirds full without `event`.

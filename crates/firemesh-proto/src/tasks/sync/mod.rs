@@ -5,6 +5,7 @@
 
 mod answers;
 mod enrolment;
+mod gossip;
 mod introduction;
 mod receiver;
 mod requests;
@@ -24,6 +25,7 @@ use firemesh_sync::{Collection, Fragment, Request, Summary, SyncMessage};
 use firemesh_types::{KeyId, Slot, UnitId};
 
 use self::answers::Answers;
+use self::gossip::Gossip;
 use self::introduction::Introduction;
 use self::receiver::Receiver;
 use self::requests::{Requests, may_reconcile_heads};
@@ -43,6 +45,7 @@ pub struct Reconciler {
     direct_requests: Requests,
     answers: Answers,
     sender: Sender,
+    gossip: Gossip,
     receiver: Receiver,
     status: StatusSender,
     introduction: Introduction,
@@ -60,6 +63,7 @@ impl Reconciler {
             direct_requests: Requests::default(),
             answers: Answers::default(),
             sender: Sender::default(),
+            gossip: Gossip::default(),
             receiver: Receiver::default(),
             status: StatusSender::default(),
             introduction: Introduction::default(),
@@ -260,6 +264,7 @@ impl Reconciler {
                     .add_direct_fragment(context, contact, sender, fragment, credential);
                 // Junk counts too, since it leaves no room for answers and may prevent their check.
                 self.sender.observe_fragment(context, bytes, true);
+                self.gossip.observe_fragment(context, sender, bytes);
                 if matches!(result, Ok(()) | Err(DropReason::Duplicate)) {
                     self.answers.observe_answer(fragment.data);
                 }
@@ -282,6 +287,7 @@ impl Reconciler {
         let fragment = Fragment::decode(bytes)?;
         self.take_new_records(context, None, false);
         self.sender.observe_fragment(context, bytes, false);
+        self.gossip.observe_fragment(context, sender, bytes);
         // A proof or a message may have lacked a certificate, and a part of a record its other parts.
         // A mass enrolment counts every copy.
         if !is_new
@@ -342,6 +348,7 @@ impl Reconciler {
             answers::answer_directly(context, &mut self.sender, unit, &request);
         }
         self.sender.poll(context);
+        self.gossip.poll(context);
         std::mem::take(&mut self.has_new_records)
     }
 
@@ -364,6 +371,7 @@ impl Reconciler {
             }
             tracing::debug!(?record.collection, record.id, is_broadcast, "record added");
             self.sender.push_record(context, record, is_broadcast);
+            self.gossip.add_record(context, record);
             self.has_new_records = true;
         }
         !records.is_empty()

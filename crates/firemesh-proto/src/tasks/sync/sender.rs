@@ -179,16 +179,20 @@ pub fn compute_wire_id(record: &HeldRecord) -> u64 {
     compute_record_id(&compress_record(&record.bytes))
 }
 
+pub fn list_fragments(context: &Context, record: &HeldRecord) -> Vec<Arc<[u8]>> {
+    match record.collection {
+        Collection::Proofs => split_bytes(context, true, &record.bytes),
+        _ => split_bytes(context, false, &compress_record(&record.bytes)),
+    }
+}
+
 /// Leaves out the fragments of `partial`.
 fn split_record(
     context: &mut Context,
     record: &HeldRecord,
     partial: Option<&PartialRecord>,
 ) -> Vec<Arc<[u8]>> {
-    let mut items = match record.collection {
-        Collection::Proofs => split_bytes(context, true, &record.bytes),
-        _ => split_bytes(context, false, &compress_record(&record.bytes)),
-    };
+    let mut items = list_fragments(context, record);
     if items.len() > 1 {
         // An interrupted transfer would otherwise repeat the same fragments.
         let start = context.rng.random_range(0..items.len());
