@@ -186,6 +186,29 @@ fn revocations_cross_six_hops_of_an_overloaded_slow_channel_in_time() {
     );
 }
 
+/// Known issue "Key changes and marks on a full channel".
+#[test]
+#[should_panic(expected = "a key change is late")]
+fn key_changes_reach_every_crew_while_uplinks_fill_the_channel() {
+    let count_late_changes = |seed| {
+        let report = simulate_text(&format!(
+            r#"
+            name = "test"
+            seed = {seed}
+            duration_s = 32
+            channel = {{ bitrate_bps = 400_000, fading_loss = 0.25 }}
+            jammer = [{{ pattern = "sweep", loss = 0.2 }}]
+            group = [{{ name = "crews", kind = "crew", count = 140, layout = {{ shape = "ellipse", center_m = [0, 0], radii_m = [3800, 500], width_m = 400 }} }}]
+            event = [{{ at_s = 20, action = "rotate_key", group = "crews", count = 6 }}]"#
+        ));
+        let known_clauses = [LateUpdate, SilentUnitNotShown, Clause::KeyChangeNotLearned];
+        assert_only_known_violations(&report, &known_clauses);
+        report.promises[&Promise::Authenticity].violations
+    };
+    let late_count: u64 = SEEDS.into_par_iter().map(count_late_changes).sum();
+    assert_eq!(late_count, 0, "a key change is late");
+}
+
 /// Runs 84 units on an IP channel that is about two thirds full without `event`.
 fn simulate_simultaneous_events(seed: u64, event: &str) -> Report {
     let groups =

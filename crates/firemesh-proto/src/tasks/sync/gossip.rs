@@ -9,9 +9,8 @@ use std::sync::Arc;
 
 use firemesh_link::radio::Ticket;
 use firemesh_sync::records::HeldRecord;
-use firemesh_sync::{Collection, SyncMessage};
-use firemesh_types::{FrameType, UnitId};
-use rand::Rng;
+use firemesh_sync::{Collection, Orderings, SyncMessage};
+use firemesh_types::{FrameType, UnitId, mix_pair};
 
 use super::Context;
 use super::sender::list_fragments;
@@ -21,7 +20,8 @@ use crate::wire::sync_frame::encode_sync_frame;
 /// The deadline of a key change, which is the longer one.
 const LIFETIME_MS: Ms = 10_000;
 const MAX_FRAGMENT_COUNT: usize = 64;
-/// The copies that a neighbourhood sends in one interval. A node that has heard as many sends none.
+/// The copies that a neighbourhood sends in one interval. A node that has heard as many copies, or
+/// summaries that agree with its own, sends none.
 const COPY_COUNT: usize = 2;
 const MIN_INTERVAL_MS: Ms = 100;
 /// One copy of all fragments of a collection takes at most this share of an interval.
@@ -44,6 +44,8 @@ struct GossipFragment {
     due_ms: Option<Ms>,
     /// The copies that the node has heard since its last draw.
     heard_count: usize,
+    /// The summaries since then that agree with this node's, or `None` after one that does not.
+    agreeing_count: Option<usize>,
 }
 
 impl Gossip {
@@ -68,6 +70,7 @@ impl Gossip {
                 added_ms: context.now_ms,
                 due_ms: None,
                 heard_count: 0,
+                agreeing_count: Some(0),
             });
         }
     }
@@ -78,6 +81,15 @@ impl Gossip {
             && (!context.is_drone() || context.replica.directory.is_long_range(sender))
         {
             fragment.heard_count += 1;
+        }
+    }
+
+    /// Takes how a neighbour's signed summary compares with this node's.
+    pub fn observe_summary(&mut self, orderings: Orderings) {
+        for fragment in &mut self.fragments {
+            fragment.agreeing_count = (fragment.agreeing_count)
+                .filter(|_| orderings[fragment.collection as usize].is_eq())
+                .map(|count| count + 1);
         }
     }
 
@@ -100,19 +112,27 @@ impl Gossip {
             {
                 continue;
             }
+            // The node's generator would change every later draw of the live path, even if nothing is sent.
+            let random = mix_pair(
+                u64::from_le_bytes(context.id_salt) ^ fragment.record_id,
+                now_ms as u64,
+            );
             let is_source =
                 (context.replica.spread.unconfirmed_ids).contains_key(&fragment.record_id);
-            let competitor_count = count_competitors(context);
-            if (fragment.due_ms.is_none() || fragment.heard_count < COPY_COUNT)
-                && (is_source || context.rng.random_range(0..competitor_count) < COPY_COUNT)
+            let evidence_count = fragment.heard_count + fragment.agreeing_count.unwrap_or(0);
+            if (fragment.due_ms.is_none() || evidence_count < COPY_COUNT)
+                && (is_source || (random >> 32) as usize % count_competitors(context) < COPY_COUNT)
+                // Forwarders that keep positions fresh also keep a key's longer deadline, and keys come many at once.
+                && !(fragment.collection == Collection::Keys && context.is_picture_fresh())
             {
                 send_fragment(context, fragment);
             }
             let interval_ms = self.compute_interval_ms(context, fragment);
-            let due_ms = now_ms + (context.rng).random_range(interval_ms / 2..interval_ms * 3 / 2);
+            let due_ms = now_ms + interval_ms / 2 + Ms::from(random as u32) % interval_ms;
             context.is_due(due_ms);
             let fragment = &mut self.fragments[index];
             (fragment.due_ms, fragment.heard_count) = (Some(due_ms), 0);
+            fragment.agreeing_count = Some(0);
         }
     }
 

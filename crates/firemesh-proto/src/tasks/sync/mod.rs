@@ -113,6 +113,7 @@ impl Reconciler {
             self.introduction.observe_doubt(context);
         }
         self.sender.digest_ms = context.now_ms;
+        self.gossip.observe_summary(orderings);
         if self.sender.enrolment.is_repairing(context.now_ms) {
             (self.requests.exchange).await_record(context.now_ms, Collection::Certificates);
         }
