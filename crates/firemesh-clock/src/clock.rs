@@ -301,7 +301,10 @@ impl Clock {
     /// Returns the node's answer to a nonce, on any link.
     pub fn build_answer(&self, now: Monotonic, hop_key_epoch: u32) -> Option<TimeAnswer> {
         let (base, bound) = self.get_interval(now)?;
-        let hop_count = match self.has_working_receiver() {
+        // After a suspend, a challenge can precede the first `update`.
+        let is_measured =
+            now - self.receiver.get_measurement_instant() < holdover::RECEIVER_TIMEOUT;
+        let hop_count = match self.has_working_receiver() && is_measured {
             true => self.receiver.has_conflict(now).into(),
             false => (self.get_current_answer(now))
                 .map_or(HOLDOVER_HOP_COUNT, |answer| answer.hop_count + 1),

@@ -309,7 +309,7 @@ impl Neighbours {
         }
     }
 
-    fn iter_fixes(
+    pub fn iter_fixes(
         &self,
         now: Monotonic,
         lifetime: Duration,

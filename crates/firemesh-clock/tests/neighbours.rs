@@ -183,6 +183,8 @@ fn wall_clock_and_a_relayed_answer_outvote_one_receiver() {
 #[test]
 fn resumed_device_signs_nothing_until_two_epochs_have_set_the_time() {
     let (mut clock, resumed_ms) = (start_clock_with_receiver(), 60 * HOUR_MS);
+    let answer = clock.build_answer(to_monotonic(resumed_ms), 0).unwrap();
+    assert!(answer.hop_count > 0);
     clock.update(to_monotonic(resumed_ms));
     assert!(!clock.has_listened(to_monotonic(resumed_ms + 2000)));
     add_epochs(&mut clock, resumed_ms + 500..resumed_ms + 1500, -6500);
@@ -211,9 +213,16 @@ fn receiver_that_returns_with_another_time_needs_the_vote_for_a_jump() {
 #[test]
 fn node_whose_interval_has_widened_asks_the_first_receiver_that_it_hears() {
     for (silence_ms, has_dissent) in [(HOUR_MS, false), (14 * HOUR_MS, true)] {
-        let mut clock = start_clock(0);
-        add_answer(&mut clock, 0, 1, 0, 0);
-        add_frame(&mut clock, silence_ms, 1, 0, TimeSource::Gnss);
-        assert_eq!(clock.has_dissent(), has_dissent);
+        let mut clocks = [(); 2].map(|()| start_clock(0));
+        (clocks.iter_mut()).for_each(|clock| add_answer(clock, 0, 1, 0, 0));
+        add_frame(&mut clocks[0], silence_ms, 1, 0, TimeSource::Gnss);
+        clocks[1].observe_fix(
+            to_monotonic(silence_ms),
+            UnitId(1),
+            START_MS + silence_ms,
+            true,
+        );
+        clocks[1].update(to_monotonic(silence_ms));
+        assert_eq!(clocks.map(|clock| clock.has_dissent()), [has_dissent; 2]);
     }
 }

@@ -1,5 +1,7 @@
 //! The unit's identity file and the incident's roster.
 
+mod signing_marker;
+
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use firemesh_log::{DecodeError, Identity, Roster};
 use firemesh_types::{KeyId, Monotonic, UnixMs};
 use signal_hook::iterator::Signals;
 
+use self::signing_marker::SigningMarker;
 use crate::essential_thread::spawn_essential_thread;
 use crate::identity_copy::{PreviousIdentityFile, decode_copy, encode_copy};
 
@@ -20,6 +23,7 @@ pub(crate) struct Credentials {
     /// Differs from `identity` while that waits for its first slot.
     signing_identity: Arc<Identity>,
     previous_file: PreviousIdentityFile,
+    signing_marker: SigningMarker,
     /// True if `previous_file` may hold an identity.
     has_previous_file: bool,
     /// The keys of both identities when this boot last stored them.
@@ -41,6 +45,7 @@ impl Credentials {
             signing_identity: Arc::clone(&identity),
             identity,
             previous_file: PreviousIdentityFile::new(identity_file),
+            signing_marker: SigningMarker::read(identity_file),
             has_previous_file: false,
             stored_keys: None,
             next_store_time: Monotonic::default(),
@@ -78,6 +83,12 @@ impl Credentials {
                 self.previous_file.start_erase();
             }
         }
+        (self.signing_marker).start_write(&self.signing_identity.certificate);
+    }
+
+    /// Returns whether an earlier boot has signed with the key in use.
+    pub fn has_signed(&self) -> bool {
+        (self.signing_marker).has_signed(&self.signing_identity.certificate)
     }
 
     /// Returns whether the node holds no key that its neighbours accept at `time_ms`.

@@ -130,6 +130,7 @@ impl Daemon {
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
         let (profile, now) = (radio.get_profile(), read_monotonic_clock());
+        let is_counter_lost = credentials.has_signed() && state.stored.counter.is_empty();
         let boot = Boot {
             identity: previous_identity.clone().unwrap_or(Arc::clone(&identity)),
             roster,
@@ -163,6 +164,9 @@ impl Daemon {
                 Input::PositionSourceStarted { max_delay },
                 &mut outputs,
             );
+        }
+        if is_counter_lost {
+            protocol.handle_input(now, Input::CounterLost, &mut outputs);
         }
         if let Some(position) = config.fixed_position {
             protocol.handle_input(

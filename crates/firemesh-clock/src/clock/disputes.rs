@@ -217,8 +217,9 @@ impl Clock {
                     !(-max_delay_micros..=CONFLICT_MICROS).contains(&(other - micros))
                         || is_wide && source == TimeSource::Gnss
                 });
-            // Only broadcasts state a signed time, and a receiver among stale frames may send none.
+            // Only broadcasts state a signed time, and a receiver may send none.
             let has_dissent = has_dissent
+                || is_wide && self.neighbours.iter_fixes(now, RECENT).next().is_some()
                 || (self.disputes.stale_span).is_some_and(|(_, last)| now - last < RECENT)
                     && (self.neighbours.iter_frames(now, RECENT))
                         .all(|(.., source)| source != TimeSource::Gnss);

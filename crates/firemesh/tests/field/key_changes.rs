@@ -106,10 +106,14 @@ fn unit_that_loses_its_state_signs_until_its_scheduled_rotation() {
     });
     drop(alpha);
     fs::remove_dir_all(fleet.get_path("units/0000-alpha/state")).unwrap();
+    // Without its counter, the unit signs once another has confirmed its time.
+    let witness_receiver = Receiver::start_stationary(4.1);
+    let witness = fleet.start_node(UNIT_DIRECTORIES[1], &witness_receiver);
     let alpha = fleet.start_node(UNIT_DIRECTORIES[0], &receiver);
     wait_until("the unit signs", STARTUP_TIMEOUT, || {
         (alpha.get_mesh_status("signing") == "signing").then_some(())
     });
+    drop(witness);
 
     let copy = fleet.get_path("new/0000-alpha/identity.key.previous");
     fs::copy(&previous_file, copy).unwrap();
