@@ -16,5 +16,3 @@ An import replaces no spot fire from another file, because two divisions may eac
 **Tests.** `firemesh/tests/field/tak_returns.rs`. The unit test that required a long-cleared alert not to be cancelled again had the bug as its expectation, and now requires the opposite.
 
 **Cost.** A new connection gets up to 4,096 cancellations and 2,048 deletions of about 0.4 kB each, behind new alerts. The state directory has a new file, which is written within 0.5 s of a change.
-
-**Open.** A renewal across a partition outlasts a withdrawal, since the protocol does not link a zone's versions.

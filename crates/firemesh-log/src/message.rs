@@ -18,6 +18,8 @@ pub const MAX_MESSAGE_BYTES: usize = 2200;
 const PREFIX: u8 = 0x82;
 /// Tells a correction from an attached message.
 const CORRECTION_PREFIX: u8 = 1;
+/// Starts a correction that has an `extension_ms`.
+const RENEWAL_PREFIX: u8 = 2;
 
 /// Only signing and verification construct one, so its key is entitled to say it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,12 +58,15 @@ struct Content {
     body: MessageBody,
 }
 
-/// The error of the signer's time. It is outside the id, so that receipts and withdrawals still apply.
+/// The error of the signer's time, or a zone's renewal. It is outside the id, so that receipts and withdrawals still apply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Correction {
     revision: u16,
     /// Is added to the content's time, or to 0 if it has none, and to a zone's expiry.
     offset_ms: i64,
+    /// Is added to a zone's expiry too. It follows the other fields after `RENEWAL_PREFIX`.
+    #[serde(skip)]
+    extension_ms: i64,
 }
 
 /// Returns whether `bytes` can only be a message, and not a record or a proof.
@@ -104,11 +109,31 @@ impl SignedMessage {
         let correction = Correction {
             revision: (self.correction.revision).checked_add((shift_ms != 0).into())?,
             offset_ms: self.correction.offset_ms.checked_add(shift_ms)?,
+            ..self.correction
         };
         if content.unit != identity.certificate.key.unit || shift_ms != 0 && self.target.is_some() {
             return None;
         }
         Self::sign_content(identity, content, correction, self.get_attachment()).ok()
+    }
+
+    /// Returns the zone with the same id under its own key, dated `time_ms` and ending at `expiry_ms`.
+    pub fn sign_renewal(
+        &self,
+        identity: &Identity,
+        time_ms: UnixMs,
+        expiry_ms: UnixMs,
+    ) -> Option<Self> {
+        let (_, _, content) = postcard::from_bytes::<(u8, u16, Content)>(&self.bytes).ok()?;
+        let offset_ms = time_ms.checked_sub(content.time_ms.unwrap_or(0))?;
+        let correction = Correction {
+            revision: self.correction.revision.checked_add(1)?,
+            offset_ms,
+            extension_ms: expiry_ms
+                .checked_sub(content.body.get_zone()?.expiry_ms.checked_add(offset_ms)?)?,
+        };
+        (self.message.key == identity.certificate.key)
+            .then(|| Self::sign_content(identity, content, correction, None).ok())?
     }
 
     /// Checks the signatures, the limits and the certified role, but not the trust in the key.
@@ -139,6 +164,16 @@ impl SignedMessage {
                 Ok((correction, [])) => (correction, None),
                 _ => return Err(MessageError::Invalid),
             },
+            [RENEWAL_PREFIX, rest @ ..] => match postcard::take_from_bytes(rest) {
+                Ok(((correction, extension_ms), [])) if content.body.get_zone().is_some() => (
+                    Correction {
+                        extension_ms,
+                        ..correction
+                    },
+                    None,
+                ),
+                _ => return Err(MessageError::Invalid),
+            },
             _ => (
                 Correction::default(),
                 Some(Self::verify(attachment, resolve)?),
@@ -149,7 +184,7 @@ impl SignedMessage {
         Ok(Self::new(certificate, content, correction, bytes, target))
     }
 
-    /// Counts the corrections of its dates.
+    /// Counts the corrections of its dates, and its renewals.
     pub fn get_revision(&self) -> u16 {
         self.correction.revision
     }
@@ -187,6 +222,11 @@ impl SignedMessage {
         match target {
             Some(target) => bytes.extend_from_slice(&target.bytes),
             None if correction == Correction::default() => {}
+            None if correction.extension_ms != 0 => bytes.extend(serialize(&(
+                RENEWAL_PREFIX,
+                correction,
+                correction.extension_ms,
+            ))),
             None => bytes.extend(serialize(&(CORRECTION_PREFIX, correction))),
         }
         bytes.extend(Domain::Message.sign(&identity.secrets.ed25519, &certificate.digest, &bytes));
@@ -218,7 +258,8 @@ impl SignedMessage {
             serial = serial.max(time_ms.unwrap_or(0).max(0) as u64);
         }
         if let MessageBody::Zone(zone) = &mut content.body {
-            zone.expiry_ms = zone.expiry_ms.saturating_add(correction.offset_ms);
+            zone.expiry_ms = (zone.expiry_ms.saturating_add(correction.offset_ms))
+                .saturating_add(correction.extension_ms);
         }
         Self {
             message: Message {

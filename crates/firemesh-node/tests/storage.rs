@@ -174,13 +174,13 @@ fn second_node_is_refused_until_the_first_exits() {
 fn later_version_is_refused_and_left_unchanged() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("version");
-    fs::write(&path, "firemesh state 5\n").unwrap();
+    fs::write(&path, "firemesh state 6\n").unwrap();
     let error = StateDirectory::open(directory.path(), None).err().unwrap();
     assert!(
-        format!("{error:#}").contains("firemesh state 5"),
+        format!("{error:#}").contains("firemesh state 6"),
         "{error:#}"
     );
-    assert_eq!(fs::read_to_string(path).unwrap(), "firemesh state 5\n");
+    assert_eq!(fs::read_to_string(path).unwrap(), "firemesh state 6\n");
 }
 
 #[test]
@@ -278,7 +278,7 @@ fn damaged_version_file_is_written_again() {
         let path = directory.path().join("version");
         fs::write(&path, bytes).unwrap();
         open_state(directory.path());
-        assert_eq!(fs::read_to_string(path).unwrap(), "firemesh state 4\n");
+        assert_eq!(fs::read_to_string(path).unwrap(), "firemesh state 5\n");
     }
 }
 
@@ -323,14 +323,14 @@ fn reserve_holds_an_enrollment_of_600_units_and_survives_a_failed_store() {
 
 #[test]
 fn earlier_releases_refuse_a_directory_that_this_one_has_opened() {
-    for earlier_version in [1, 2, 3] {
+    for earlier_version in [1, 2, 3, 4] {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("version");
         fs::write(&path, format!("firemesh state {earlier_version}\n")).unwrap();
         let read_inode = || std::os::unix::fs::MetadataExt::ino(&fs::metadata(&path).unwrap());
         let inode = read_inode();
         StateDirectory::open(directory.path(), None).unwrap();
-        assert_eq!(fs::read_to_string(&path).unwrap(), "firemesh state 4\n");
+        assert_eq!(fs::read_to_string(&path).unwrap(), "firemesh state 5\n");
         assert_eq!(read_inode(), inode, "the stored identity is bound to it");
     }
 }

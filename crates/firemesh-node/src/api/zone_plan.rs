@@ -35,7 +35,7 @@ pub struct SavedZones {
 /// The messages to sign, and the response without its `ids`.
 pub(super) type ZonePlan = (Vec<MessageBody>, SavedZones);
 
-/// Refuses a zone that was renewed meanwhile, because the user would take its renewal for withdrawn.
+/// Refuses a zone that was renewed meanwhile under another id, because the user would take its renewal for withdrawn.
 pub(super) fn plan_withdrawal(view: &ZoneView, id: MessageId) -> Result<ZonePlan, ApiError> {
     let zone = (view.board.get_zone(id)).ok_or(MessageRefusal::UnknownMessage(id))?;
     if view.board.get_cancellation(id).is_some()
@@ -71,8 +71,10 @@ pub(super) fn plan_zones(
                 .filter(|(shown, held)| view.is_own(shown) && is_same_zone(held, &zone)),
         );
         replaced_ids.extend(renewed.iter().map(|(shown, _)| shown.message.id));
-        zone.drawing_tag =
-            file_tag.or_else(|| renewed.iter().find_map(|(_, held)| held.drawing_tag));
+        // With another tag it could not keep its id.
+        zone.drawing_tag = renewed
+            .first()
+            .map_or(file_tag, |(_, held)| held.drawing_tag);
         if let Some(id) = replaces {
             let replaced = (view.board.get_zone(id)).ok_or(MessageRefusal::UnknownMessage(id))?;
             zone.drawing_tag = replaced.drawing_tag.or(zone.drawing_tag);

@@ -9,6 +9,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use firemesh_alerts::compute_fix_age_ms;
 use firemesh_interop::time::try_format_time;
 use firemesh_interop::zone::ZoneGeometry;
 use firemesh_types::{Fix, MessageRefusal, UnitId, UnixMs, Zone, ZoneKind};
@@ -58,6 +59,9 @@ pub struct ZoneRequest {
 pub struct ZoneFeatures {
     /// The unit from whose last position the distances are measured.
     pub unit_id: UnitId,
+    /// Of that position. `None` if it is unknown.
+    #[serde(default)]
+    pub position_age_ms: Option<u64>,
     /// The nearest first.
     pub features: Vec<ZoneFeature>,
     /// Apart from `features`, so that no GIS draws them.
@@ -133,7 +137,8 @@ async fn list_zones(
         let message = MessageRefusal::UnknownUnit(unit_id).to_string();
         return Err(ApiError(StatusCode::NOT_FOUND, message));
     }
-    let fix = (context.node).read_state(|state| find_last_fix(state, unit_id));
+    let (fix, position_age_ms) =
+        ((context.node).read_state(|state| find_last_fix(state, unit_id))).unzip();
     let offsets = BTreeMap::from_iter(
         (board.iter_zone_indexes()).filter_map(|zone| Some((zone.id, zone.measure_offset(&fix?)?))),
     );
@@ -167,19 +172,25 @@ async fn list_zones(
     });
     let body = Json(ZoneFeatures {
         unit_id,
+        position_age_ms: position_age_ms.flatten(),
         features,
         withdrawn,
     });
     Ok(([(header::CONTENT_TYPE, geojson::CONTENT_TYPE)], body))
 }
 
-/// A crew whose node cannot sign still needs its way to a safety zone.
-fn find_last_fix(state: &NodeState, unit: UnitId) -> Option<Fix> {
-    let signed =
-        (state.units.get(unit.to_index())?.as_ref()?.entry).and_then(|entry| entry.report.fix);
+/// A crew whose node cannot sign still needs its way to a safety zone. Also returns the age.
+fn find_last_fix(state: &NodeState, unit: UnitId) -> Option<(Fix, Option<u64>)> {
+    let signed = (state.units.get(unit.to_index())?.as_ref()?.entry).and_then(|entry| {
+        let now_ms = state.get_gnss_time_ms(read_monotonic_clock());
+        let age_ms = now_ms.and_then(|now_ms| compute_fix_age_ms(&entry, state.slot_ms, now_ms));
+        Some((entry.report.fix?, age_ms))
+    });
     let unsigned = find_unsigned_fix(state, read_monotonic_clock())
         .filter(|own| unit == state.own_unit && (own.supersedes_entry || signed.is_none()));
-    unsigned.map(|own| own.aged_fix.fix).or(signed)
+    unsigned
+        .map(|own| (own.aged_fix.fix, Some(own.aged_fix.age_ms)))
+        .or(signed)
 }
 
 /// A repeated request or import renews its zones, and does not double them.

@@ -49,8 +49,8 @@ pub(super) const VERSION_FILE_NAME: &str = "version";
 const VERSION_PREFIX: &str = "firemesh state ";
 /// A release that wrote 1 would take the proofs, heads and history of 2 for damage. One that wrote 2
 /// would do so with the heads and history of 3, and hide its emergencies and zones. One that wrote 3
-/// would drop the supersessions and corrected dates of 4.
-const VERSION: u32 = 4;
+/// would drop the supersessions and corrected dates of 4, and one that wrote 4 the renewed zones of 5.
+const VERSION: u32 = 5;
 pub(super) const HISTORY_PREFIX: &str = "history-";
 
 impl StateDirectory {

@@ -15,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use super::in_force::{check_displacement, is_text_recipient, list_emergencies_to_repeat};
 use super::quota::{Account, Class, RateLimiter};
 use super::receipt_carrier::ReceiptCarrier;
+use super::renewal::{extend_withdrawal, sign_renewals};
 use super::retired_keys::sign_repeat;
 use super::store::{Entry, MessageContext, MessageStore, Origin};
 
@@ -259,13 +260,18 @@ impl MessageAuthor {
             .min()
     }
 
-    /// Signs what keeps the effect of the messages that nodes no longer take from a retired key.
+    /// Signs what keeps the effect of the messages that nodes no longer take from a retired key,
+    /// and of a withdrawal that a renewal would outlast.
     pub fn repeat_retired(&mut self, store: &mut MessageStore, signatory: Signatory) {
         if !signatory.is_trusted() || self.is_disabled {
             return;
         }
-        let retired = store.iter_entries().filter(|entry| !entry.is_trusted());
-        let repeats = retired.filter_map(|entry| sign_repeat(store, signatory, entry));
+        let repeats = store
+            .iter_entries()
+            .filter_map(|entry| match entry.is_trusted() {
+                true => extend_withdrawal(store, signatory, entry),
+                false => sign_repeat(store, signatory, entry),
+            });
         for signed in Vec::from_iter(repeats) {
             self.add_signed(store, signatory, signed);
         }
@@ -323,7 +329,15 @@ impl MessageAuthor {
         let (context, key) = (signatory.context, signatory.get_key());
         let mut serials = BTreeMap::new();
         let mut signed_messages = Vec::new();
-        for body in bodies {
+        let mut renewals = match signatory.is_trusted() {
+            true => sign_renewals(store, signatory, bodies),
+            false => BTreeMap::new(),
+        };
+        for (index, body) in bodies.iter().enumerate() {
+            if let Some(renewal) = renewals.remove(&index) {
+                signed_messages.extend(renewal);
+                continue;
+            }
             let class = Class::from_body(body);
             let next_serial = (serials.entry((class, body.get_subject())))
                 .or_insert_with(|| store.find_next_serial(key, body));
@@ -353,6 +367,8 @@ impl MessageAuthor {
         check_displacement(store, context, &batch)?;
         self.check_rates(store, context, &signed_messages)?;
         let ids = Vec::from_iter(batch.iter().map(|message| message.id));
+        // A new zone would otherwise displace the earlier version of a renewed one.
+        signed_messages.sort_by_key(|signed| signed.get_revision() == 0);
         for signed in signed_messages {
             let charges = store.list_charges(context, &signed);
             if self.add_signed(store, signatory, signed) {
@@ -400,7 +416,7 @@ fn precedes_held_emergencies(
 }
 
 /// Lists in a safety zone or an escape route the keys that must be unable to withdraw it.
-fn exclude_retired_keys(signatory: Signatory, mut body: MessageBody) -> MessageBody {
+pub(super) fn exclude_retired_keys(signatory: Signatory, mut body: MessageBody) -> MessageBody {
     if let MessageBody::Zone(zone) = &mut body
         && !zone.kind.is_hazard()
     {

@@ -7,6 +7,7 @@ mod in_force;
 mod provisional;
 mod quota;
 mod receipt_carrier;
+mod renewal;
 mod retired_keys;
 mod store;
 

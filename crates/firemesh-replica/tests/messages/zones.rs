@@ -28,6 +28,17 @@ pub fn create_zone(kind: ZoneKind, lifetime_s: i64) -> MessageBody {
     }))
 }
 
+fn create_spot_fire(number: i64, lifetime_s: i64) -> MessageBody {
+    let zone = Zone {
+        name: number.to_string(),
+        ..create_zone(ZoneKind::SpotFire, lifetime_s)
+            .get_zone()
+            .unwrap()
+            .clone()
+    };
+    MessageBody::Zone(zone.into())
+}
+
 fn create_withdrawal(zone: MessageId) -> MessageBody {
     MessageBody::Cancellation {
         target: zone,
@@ -88,7 +99,7 @@ fn author_displaces_no_zone_that_is_in_effect() {
             author.sign_bodies(store, signatory, bodies)
         })
     };
-    let zones = Vec::from_iter((1..=30).map(|index| create_zone(ZoneKind::SpotFire, 10 * index)));
+    let zones = Vec::from_iter((1..=30).map(|index| create_spot_fire(index, 10 * index)));
     let refusal = Err(MessageRefusal::TooManyZones(CREW_QUOTA as usize));
     assert_eq!(sign_bodies(&zones), refusal);
     let ids = sign_bodies(&zones[1..=CREW_QUOTA as usize]).unwrap();
@@ -159,7 +170,9 @@ fn largest_zone_fits_into_its_withdrawal() {
         excluded_keys: vec![LARGEST_KEY; MAX_EXCLUDED_KEY_COUNT],
     };
     let zone = fleet.sign(COMMAND, u64::MAX, MessageBody::Zone(zone.into()));
-    let zone = (zone.sign_again(&fleet.identities[COMMAND], i64::MAX)).unwrap();
+    // Both numbers of its correction take ten bytes.
+    let time_ms = i64::MIN / 4 * 3;
+    let zone = (zone.sign_renewal(&fleet.identities[COMMAND], time_ms, UnixMs::MAX)).unwrap();
     let withdrawal = fleet.cancel(COMMAND, &zone);
     assert!(withdrawal.get_bytes().len() <= MAX_MESSAGE_BYTES);
     assert!(fleet.start_node().merge(&withdrawal));
@@ -321,4 +334,73 @@ fn latest_correction_counts_and_revives_no_withdrawn_zone() {
         node.refresh();
         node.assert_shares(&[]);
     }
+}
+
+#[test]
+fn neighbour_lacks_no_zone_at_any_point_of_a_renewal_of_the_whole_quota() {
+    let fleet = Fleet::enroll();
+    let (mut node, mut author) = (fleet.start_node(), MessageAuthor::new([0; 32]));
+    let (mut neighbour, mut ids) = (fleet.start_node(), Vec::new());
+    for lifetime_s in [100, 5000, 2000] {
+        let zones = (0..CREW_QUOTA).map(|number| create_spot_fire(number, lifetime_s));
+        let bodies = Vec::from_iter(zones.chain(ids.iter().copied().map(create_withdrawal)));
+        let new_ids = node.run_author(&fleet, |store, signatory| {
+            author.sign_bodies(store, signatory, &bodies)
+        });
+        assert!(ids.is_empty() || new_ids.as_ref() == Ok(&ids));
+        ids = new_ids.unwrap();
+        for bytes in node.list_shared() {
+            assert!(neighbour.merge_bytes(&bytes));
+            let signed = SignedMessage::verify(&bytes, &|key| node.directory.get_certificate(key));
+            let zone = signed.unwrap().get_message().body.get_zone().cloned();
+            assert_eq!(
+                zone.map(|zone| zone.expiry_ms),
+                Some(NOW_MS + lifetime_s * 1000)
+            );
+        }
+        assert!(neighbour.list_shared() == node.list_shared());
+        let changes = neighbour.store.take_changes();
+        assert!(!(changes.iter()).any(|change| matches!(change, MessageChange::Removed(_))));
+        for node in [&mut node, &mut neighbour] {
+            node.now = node.now + Duration::from_secs(600);
+            node.time_ms = node.time_ms.map(|time_ms| time_ms + 1000);
+        }
+    }
+}
+
+#[test]
+fn withdrawal_of_an_earlier_version_lasts_as_long_as_the_renewal() {
+    let fleet = Fleet::enroll();
+    let identity = &fleet.identities[COMMAND];
+    let first = fleet.sign(COMMAND, 0, create_zone(ZoneKind::SafetyZone, 100));
+    let renewal = (first.sign_renewal(identity, NOW_MS + 50_000, NOW_MS + 900_000)).unwrap();
+    assert_eq!(
+        first.sign_renewal(&fleet.identities[1], NOW_MS, NOW_MS),
+        None
+    );
+    let mut node = fleet.start_node();
+    node.merge_slowly([&renewal, &fleet.cancel(1, &first)]);
+    let signatory = Signatory {
+        context: MessageContext {
+            directory: &node.directory,
+            now: node.now,
+            time_ms: node.time_ms,
+        },
+        identity,
+        wall_clock_ms: 0,
+    };
+    MessageAuthor::new([0; 32]).repeat_retired(&mut node.store, signatory);
+    // A crew that was away returns with the renewal, after the first version has expired.
+    let mut crew = fleet.start_node();
+    crew.merge(&renewal);
+    for node in [&mut node, &mut crew] {
+        node.time_ms = Some(NOW_MS + 200_000);
+        node.refresh();
+    }
+    assert!(
+        node.list_shared()
+            .iter()
+            .all(|bytes| crew.merge_bytes(bytes))
+    );
+    assert!(!crew.list_shared().contains(renewal.get_bytes()));
 }

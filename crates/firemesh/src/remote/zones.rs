@@ -15,7 +15,7 @@ use firemesh_types::{ZoneKind, ZoneShape};
 use jiff::{SignedDuration, Span, SpanRelativeTo};
 use serde_json::json;
 
-use super::display::escape_controls;
+use super::display::{escape_controls, format_age};
 use super::message_display::{SHORT_ID_LENGTH, format_signature};
 use super::messages::{find_units, post_request};
 use super::{NodeClient, ShowArguments, parse_response, print_text, show_resource};
@@ -222,6 +222,19 @@ fn describe_zone((kind, name, shape): &(ZoneKind, String, ZoneShape)) -> String 
 
 fn format_zones(zones: &ZoneFeatures) -> String {
     let mut lines = Vec::new();
+    if zones
+        .features
+        .iter()
+        .any(|zone| zone.properties.distance_m.is_some())
+    {
+        lines.push(match zones.position_age_ms {
+            None => "Measured from the unit's last position, whose age is unknown.".to_owned(),
+            age_ms => format!(
+                "Measured from the unit's last position, which is {} old.",
+                format_age(age_ms)
+            ),
+        });
+    }
     for ZoneFeature { id, properties, .. } in zones.features.iter().chain(&zones.withdrawn) {
         let offset =
             (properties.distance_m.zip(properties.bearing_deg)).map(|(distance_m, bearing_deg)| {

@@ -109,11 +109,6 @@ fn renewed_zone_follows_its_drawing_and_a_stale_renewal_is_refused() {
         )
     };
     wait_for_zones(&base, &["SZ 1"]);
-    let first_id = renewal["zones"][0]["replaces"].as_str().unwrap();
-    assert!(is_conflict(
-        &format!("/v1/zones/{first_id}/withdrawal"),
-        &json!({})
-    ));
     client.send_text(&format_circle("first", "SZ 2", 50));
     wait_for_zones(&base, &["SZ 2"]);
     assert!(is_conflict("/v1/zones", &renewal));
@@ -186,7 +181,6 @@ fn returning_client_deletes_the_surplus_shapes_of_a_perimeter() {
 }
 
 #[test]
-#[should_panic(expected = "the renewal is in effect")]
 fn withdrawal_outlasts_a_renewal_across_a_partition() {
     let fleet = Fleet::enroll_units(&UNIT_LIST.replace("Charlie,crew,", "Charlie,crew,command"));
     let (base, charlie, _receiver) = start_base_and_crew(&fleet, "");
@@ -201,10 +195,35 @@ fn withdrawal_outlasts_a_renewal_across_a_partition() {
     run_command(&fleet, "zone withdraw SZ", &charlie, 0);
     post_json(&base, "/v1/zones", &format_renewal(&zone));
     fleet.set_connected(&charlie, true);
-    let zones = wait_until("the renewal has arrived", STARTUP_TIMEOUT, || {
-        let zones = charlie.get_json("/v1/zones");
-        let count = zones["features"].as_array()?.len() + zones["withdrawn"].as_array()?.len();
-        (count == 2).then_some(zones)
-    });
-    assert_eq!(zones["features"], json!([]), "the renewal is in effect");
+    for node in [&base, &charlie] {
+        wait_for_zones(node, &[]);
+    }
+}
+
+#[test]
+fn stale_withdrawal_ends_a_renewed_zone_or_is_refused() {
+    let fleet = Fleet::enroll_units(&UNIT_LIST.replace("Charlie,crew,", "Charlie,crew,command"));
+    let (base, charlie, _receiver) = start_base_and_crew(&fleet, "");
+    for (renewer, is_refused) in [(&base, false), (&charlie, true)] {
+        run_command(
+            &fleet,
+            "zone add safety_zone --name SZ --point 44.1,-121.3",
+            &base,
+            0,
+        );
+        let zone = wait_for_zones(renewer, &["SZ"]).remove(0);
+        post_json(renewer, "/v1/zones", &format_renewal(&zone));
+        let url = renewer.format_url(&format!(
+            "/v1/zones/{}/withdrawal",
+            zone["id"].as_str().unwrap()
+        ));
+        let result = ureq::post(url).content_type("application/json").send("{}");
+        assert_eq!(
+            matches!(result, Err(ureq::Error::StatusCode(409))),
+            is_refused
+        );
+        for node in [&base, &charlie].into_iter().filter(|_| !is_refused) {
+            wait_for_zones(node, &[]);
+        }
+    }
 }

@@ -121,6 +121,10 @@ fn imported_zones_survive_a_kill_a_partition_and_a_lost_disk_until_they_end() {
     wait_for_zones(&charlie, &["SZ near", "SZ far"]);
     let list = run_command(&fleet, "zone list", &charlie, 0);
     assert!(
+        list.starts_with("Measured from the unit's last position, which is "),
+        "{list}"
+    );
+    assert!(
         list.contains("SZ near: 1000 m at 180 deg true\n  from Base"),
         "{list}"
     );

@@ -29,6 +29,9 @@ impl MessageStore {
                 .into_iter()
                 .flat_map(|(group @ (class, _, key), mut messages)| {
                     let ranks = self.groups.get(&group).map_or(&[][..], Vec::as_slice);
+                    // A renewal takes the position of its earlier version.
+                    let is_renewed = |id| messages.iter().any(|message| message.id == id);
+                    let ranks = Vec::from_iter(ranks.iter().filter(|(_, _, id)| !is_renewed(*id)));
                     let surplus_count = (ranks.len() + messages.len())
                         .saturating_sub(context.get_quota(key, class).held_count);
                     let oldest = ranks.iter().take(surplus_count);
@@ -55,7 +58,10 @@ impl MessageStore {
         let is_shared = get_scope(signed, context.directory.get_known_trust(key)) == Scope::Shared;
         let rank = get_rank(signed.get_message());
         let newer = &ranks[ranks.partition_point(|held| *held <= rank)..];
-        let counts = |(_, _, id): &&Rank| !is_shared || self.entries[id].is_admissible();
+        let counts = |(_, _, id): &&Rank| {
+            // An earlier version of it makes room.
+            *id != signed.get_message().id && (!is_shared || self.entries[id].is_admissible())
+        };
         newer.len() >= held_count && newer.iter().filter(counts).count() >= held_count
     }
 
