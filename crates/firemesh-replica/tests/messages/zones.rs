@@ -404,3 +404,31 @@ fn withdrawal_of_an_earlier_version_lasts_as_long_as_the_renewal() {
     );
     assert!(!crew.list_shared().contains(renewal.get_bytes()));
 }
+
+#[test]
+#[should_panic(expected = "the withdrawal travels apart from the new zone")]
+fn renewal_of_another_units_zone_leaves_no_gap() {
+    let fleet = Fleet::enroll();
+    let (zone, mut node) = (
+        fleet.sign(CREW, 0, create_spot_fire(1, 100)),
+        fleet.start_node(),
+    );
+    node.merge(&zone);
+    let bodies = [create_spot_fire(1, 900), create_withdrawal(get_id(&zone))];
+    let ids = node.run_author(&fleet, |store, signatory| {
+        let identity = &fleet.identities[COMMAND];
+        MessageAuthor::new([0; 32]).sign_bodies(
+            store,
+            Signatory {
+                identity,
+                ..signatory
+            },
+            &bodies,
+        )
+    });
+    assert_eq!(
+        ids.unwrap().len(),
+        1,
+        "the withdrawal travels apart from the new zone"
+    );
+}
