@@ -18,6 +18,8 @@ enum Topic {
     Traffic,
     Cancellations(MessageId),
     Supersessions(MessageId),
+    /// The orders that supersede this one. They are in `Orders` too.
+    Successors(MessageId),
     Receipts(MessageId),
     Tallies(MessageId),
     Duty(UnitId),
@@ -65,7 +67,7 @@ impl Topic {
 impl MessageBoard {
     pub fn insert_message(&mut self, shown: &ShownMessage) {
         let contents = self.edit_contents();
-        contents.topics.insert(get_index(shown));
+        contents.topics.extend(iter_indexes(shown));
         if let Some(zone) = shown.message.body.get_zone() {
             let index = IndexedZone::new(shown.message.id, zone);
             contents.void_zones.remove(&index.id);
@@ -87,7 +89,7 @@ impl MessageBoard {
         let contents = self.edit_contents();
         contents.void_zones.remove(&id);
         if let Some(shown) = contents.messages.remove(&id) {
-            contents.topics.remove(&get_index(&shown));
+            iter_indexes(&shown).for_each(|index| _ = contents.topics.remove(&index));
             contents.zone_indexes.remove(&id);
         }
     }
@@ -146,8 +148,8 @@ impl MessageBoard {
         has_command_role: impl Fn(UnitId) -> bool,
     ) -> Option<MessageId> {
         let id = order.message.id;
-        let held = (self.iter_orders().map(|shown| &shown.message))
-            .filter(|other| other.body.get_superseded_order() == Some(id))
+        let held = (self.iter_topic(Topic::Successors(id), None))
+            .map(|shown| &shown.message)
             .max_by_key(|other| other.serial);
         // A thief with a second device must not withdraw an order whose own key is trusted.
         let mut witnesses = self.iter_witnesses(id).filter(|witness| {
@@ -325,12 +327,14 @@ fn get_precedence(shown: &ShownMessage) -> (u64, bool, bool, MessageId) {
     (message.serial, is_trusted, !is_stood_down, message.id)
 }
 
-fn get_index(ShownMessage { message, .. }: &ShownMessage) -> (Topic, UnitId, MessageId) {
-    (
-        Topic::from_body(&message.body),
-        message.key.unit,
-        message.id,
-    )
+fn iter_indexes(
+    ShownMessage { message, .. }: &ShownMessage,
+) -> impl Iterator<Item = (Topic, UnitId, MessageId)> {
+    let successor_topic = message.body.get_superseded_order().map(Topic::Successors);
+    (successor_topic
+        .into_iter()
+        .chain([Topic::from_body(&message.body)]))
+    .map(|topic| (topic, message.key.unit, message.id))
 }
 
 #[cfg(test)]

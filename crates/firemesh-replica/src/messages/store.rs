@@ -90,7 +90,8 @@ type Rank = (u64, Option<UnixMs>, MessageId);
 
 #[derive(Default)]
 pub struct MessageStore {
-    entries: BTreeMap<MessageId, Entry>,
+    /// Boxed, since the nodes of a tree are about half empty.
+    entries: BTreeMap<MessageId, Box<Entry>>,
     /// Each is sorted. Most have one rank, for which a tree would take 500 bytes.
     groups: BTreeMap<Group, Vec<Rank>>,
     /// The superseded order, and the id of each order that supersedes it.
@@ -307,16 +308,21 @@ impl MessageStore {
     }
 
     pub(super) fn get_entry(&self, id: MessageId) -> Option<&Entry> {
-        self.entries.get(&id).filter(|entry| !entry.is_tombstone)
+        (self.entries.get(&id).map(Box::as_ref)).filter(|entry| !entry.is_tombstone)
     }
 
     pub(super) fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values().filter(|entry| !entry.is_tombstone)
+        (self.entries.values().map(Box::as_ref)).filter(|entry| !entry.is_tombstone)
     }
 
     /// Includes those that are not shown.
     pub(super) fn iter_stored_entries(&self) -> impl Iterator<Item = &Entry> {
-        (self.entries.values().chain(self.void_zones.values())).chain(self.hidden.iter_entries())
+        (self
+            .entries
+            .values()
+            .map(Box::as_ref)
+            .chain(self.void_zones.values()))
+        .chain(self.hidden.iter_entries())
     }
 
     /// Returns the messages of `key` in a `class` without subjects, oldest first.
@@ -326,7 +332,7 @@ impl MessageStore {
         class: Class,
     ) -> impl DoubleEndedIterator<Item = &Entry> {
         let ranks = self.groups.get(&(class, None, key)).into_iter().flatten();
-        ranks.map(|(_, _, id)| &self.entries[id])
+        ranks.map(|(_, _, id)| &*self.entries[id])
     }
 
     pub(super) fn iter_emergencies(&self, key: KeyId) -> impl DoubleEndedIterator<Item = &Message> {
@@ -396,7 +402,7 @@ impl MessageStore {
             entry.trust_since = context.now;
         }
         if entry.is_void() || is_lapsed(context, entry) {
-            let entry = entry.clone();
+            let entry = Entry::clone(entry);
             self.remove_entry(id);
             self.keep_void_zone(entry);
         } else {
@@ -453,7 +459,7 @@ impl MessageStore {
             ranks.partition_point(|held| *held < entry.get_rank()),
             entry.get_rank(),
         );
-        self.entries.insert(id, entry);
+        self.entries.insert(id, Box::new(entry));
         self.publish_entry(id);
         let displaced_ids = self.find_displaced(context, group);
         (self.displaced_ids)
@@ -483,7 +489,7 @@ impl MessageStore {
     }
 
     fn take_entry(&mut self, id: MessageId) -> Option<Entry> {
-        let entry = self.entries.remove(&id)?;
+        let entry = *self.entries.remove(&id)?;
         let ranks = self.groups.get_mut(&entry.get_group())?;
         ranks.remove(ranks.binary_search(&entry.get_rank()).ok()?);
         if ranks.is_empty() {

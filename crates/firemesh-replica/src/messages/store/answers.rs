@@ -13,7 +13,7 @@ impl MessageStore {
     ) -> impl Iterator<Item = &Entry> {
         let first = (target, unit.unwrap_or(UnitId(0)), MessageId::MIN);
         let last = (target, unit.unwrap_or(UnitId(u16::MAX)), MessageId::MAX);
-        (self.answers.range(first..=last)).map(|(_, _, id)| &self.entries[id])
+        (self.answers.range(first..=last)).map(|(_, _, id)| &*self.entries[id])
     }
 
     pub(in crate::messages) fn get_cancellation(&self, target: MessageId) -> Option<&Entry> {

@@ -49,9 +49,7 @@ impl MessageStore {
         let is_carried = (self.iter_answers(id, None))
             .any(|entry| entry.get_class() == Class::Cancellation && entry.is_admissible());
         let prerequisite = match entry.get_class() {
-            Class::Receipt(_) | Class::Tally => {
-                body.get_target().and_then(|id| self.entries.get(&id))
-            }
+            Class::Receipt(_) | Class::Tally => body.get_target().and_then(|id| self.get_entry(id)),
             _ => self.find_ended_order(body).filter(|_| entry.is_expired),
         };
         let is_shared = !is_carried
@@ -71,8 +69,7 @@ impl MessageStore {
 
     fn build_record(&self, entry: &Entry) -> HeldRecord {
         let Message { body, time_ms, .. } = entry.get_message();
-        let target =
-            (body.get_target().and_then(|id| self.entries.get(&id))).map(Entry::get_message);
+        let target = (body.get_target().and_then(|id| self.get_entry(id))).map(Entry::get_message);
         let target_body = target.map(|target| &target.body);
         let is_open = || target.is_some_and(|target| self.get_cancellation(target.id).is_none());
         let priority = match (body, target_body) {
