@@ -10,6 +10,7 @@
 | A crew whose receiver never worked was not overdue at the post | Its notice stayed on the radio | Notices cross, also to peers that connect later | `the_notice_of_a_unit_without_a_time_crosses_once_if_it_is_authentic` |
 | Any connection hid `unheard` | It counted as a confirmation | A status names the slot that its sender holds. A radio with neighbours must be heard itself | `a_connection_counts_as_heard_only_while_the_peer_holds_a_recent_run` |
 | A node with two radios that nobody heard gave an all-clear | Hearing counted as being heard | The second radio needs a receipt, a listing or an uplink | `bridge_that_hears_both_nets_is_unheard_if_neither_hears_it` |
+| It also gave one while its second net announced a newer perimeter | Only the first radio's announcement counted | Both do | `bridge_awaits_a_perimeter_that_either_net_announces` |
 | A post with a receiver 2 h behind lost its zone | A node with a receiver ignored its peers' time | That time is a vote, less the link's possible asymmetry | `a_receiver_that_a_peer_contradicts_has_a_time_conflict` |
 | The revocation of the only hub, or of a node with two radios, did not cross it | The connection closed first | It gets the hop key and its revocation, and then the close | `a_revoked_hub_gets_its_revocation_to_pass_on_and_nothing_else`, `revocation_of_the_bridge_reaches_both_nets` |
 

@@ -20,7 +20,9 @@
 It needs a longer frame, and the rule of Babel and EIGRP does without: a route through oneself is always longer than one's own. A loop can still form after a source is lost, and counts to 8 within about 20 minutes.
 
 **What failed.** The median of the answers let two pairs of a chain without receivers drift 6.7 s apart, since each node chose its partner.
-Sending the answer despite a full queue did not cure the viewers: they never asked. The property test passed 100 seeds, and CI runs 24 of them.
+Sending the answer despite a full queue did not cure the viewers: they never asked. The property test passed 100 seeds once, and CI runs the first 24.
+
+The fleet in `tests/days` then found three waits of a minute after a long pause: a wide interval prompted no challenge beside broadcasts, nor beside uplinks, and a resumed node answered as a working receiver.
 
 **Cost.** After 10 minutes without a fix, a node trusts its neighbours' time as a viewer does, and asks once a minute. A node over eight hops from a receiver now shows ages, which replaced an assertion that it has none.
 `no-gnss-at-boot`, `age-understated`, `sweep-50051` and `two-nets-120` gave the same reports as 0.5.0 after these changes.

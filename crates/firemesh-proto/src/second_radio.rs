@@ -207,6 +207,8 @@ impl Protocol for DualRadioNode {
             is_unheard: first.is_unheard
                 && (first.heard_relay_count > 0 || !self.second.is_radio_heard()),
             undelivering_units: &first.undelivering_units | &second.undelivering_units,
+            announced_perimeter_version: (first.announced_perimeter_version)
+                .max(second.announced_perimeter_version),
             has_missing_messages: first.has_missing_messages || second.has_missing_messages,
             backhaul: first.backhaul.filter(|_| self.has_backhaul),
             second_radio: Some(SecondRadioStatus {

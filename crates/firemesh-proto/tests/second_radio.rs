@@ -23,6 +23,7 @@ struct Nets {
     /// By crew.
     hears_bridge: [bool; 2],
     is_heard: [bool; 2],
+    max_frame_bytes: usize,
 }
 
 impl Nets {
@@ -63,6 +64,7 @@ impl Nets {
             receiver_error_ms,
             hears_bridge: [true; 2],
             is_heard: [true; 2],
+            max_frame_bytes: usize::MAX,
         };
         nets.run_for(15);
         nets
@@ -105,6 +107,9 @@ impl Nets {
             match output {
                 Output::Transmit { link, frame, .. } => {
                     self.handle_input(index, Input::FramesSent(link, 1));
+                    if frame.len() > self.max_frame_bytes {
+                        continue;
+                    }
                     let crew = usize::from(link == LinkId::SECONDARY);
                     if index == BRIDGE && self.hears_bridge[crew] {
                         self.handle_input(crew, Input::Frame(LinkId::PRIMARY, &frame));
@@ -182,5 +187,18 @@ fn revocation_of_the_bridge_reaches_both_nets() {
             records.revoked_epochs.contains_key(&bridge),
             "from net {first_crew}"
         );
+    }
+}
+
+#[test]
+fn bridge_awaits_a_perimeter_that_either_net_announces() {
+    for crew in 0..2 {
+        let mut nets = Nets::start(0);
+        nets.max_frame_bytes = 500;
+        let perimeter = nets.authority.sign_perimeter(vec![1; 8000]).unwrap();
+        nets.handle_input(crew, Input::VerifiedRecord(&perimeter));
+        nets.run_for(3);
+        let status = nets.nodes[BRIDGE].0.get_status(nets.get_now());
+        assert_eq!(status.announced_perimeter_version, Some(1), "net {crew}");
     }
 }
