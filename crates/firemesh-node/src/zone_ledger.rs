@@ -6,21 +6,15 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::thread;
-use std::time::Duration;
 
 use firemesh_interop::cot::CotDrawing;
 use firemesh_types::{MessageId, UnitId, UnixMs, Zone};
 use serde::{Deserialize, Serialize};
 
-use crate::essential_thread::spawn_essential_thread;
-use crate::handle::NodeHandle;
 use crate::messages::MessageBoard;
-use crate::warning::{ThrottledWarning, print_warning};
 
 pub(crate) const ZONE_LEDGER_FILE_NAME: &str = "zone-ledger";
 const HEADER: &[u8] = b"FMZL\x01";
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Over 14 days, a command key that replaces its whole quota daily has 4,480 zones.
 const MAX_VERSION_COUNT: usize = 16_384;
 const MAX_SENT_ZONE_COUNT: usize = 2048;
@@ -126,7 +120,7 @@ impl ZoneLedger {
         state.contents.sent_output
     }
 
-    fn load_file(&self, path: &Path) -> io::Result<()> {
+    pub fn load_file(&self, path: &Path) -> io::Result<()> {
         let bytes = fs::read(path)?;
         let contents = (bytes.strip_prefix(HEADER))
             .and_then(|bytes| bytes.split_first_chunk())
@@ -137,7 +131,7 @@ impl ZoneLedger {
     }
 
     /// Holds no lock during the write.
-    fn store_changes(&self, path: &Path) -> io::Result<()> {
+    pub fn store_changes(&self, path: &Path) -> io::Result<()> {
         let mut state = self.lock_state();
         if !std::mem::take(&mut state.has_changed) {
             return Ok(());
@@ -158,31 +152,6 @@ impl ZoneLedger {
     fn lock_state(&self) -> MutexGuard<'_, LedgerState> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-/// Loads the ledger, and then keeps it and its file current on a thread of its own.
-pub(crate) fn start_zone_ledger(node: &NodeHandle, state_directory: &Path) -> io::Result<()> {
-    let (node, path) = (node.clone(), state_directory.join(ZONE_LEDGER_FILE_NAME));
-    match node.zone_ledger.load_file(&path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => {
-            print_warning(format_args!(
-                "the node starts without {}: {error}",
-                path.display()
-            ));
-        }
-        _ => {}
-    }
-    spawn_essential_thread("zone-ledger", move || {
-        let mut warning = ThrottledWarning::default();
-        loop {
-            thread::sleep(POLL_INTERVAL);
-            let own_unit = node.read_state(|state| state.own_unit);
-            (node.zone_ledger).observe_board(&node.get_message_board(), own_unit);
-            if let Err(error) = node.zone_ledger.store_changes(&path) {
-                warning.print(format_args!("cannot store {}: {error}", path.display()));
-            }
-        }
-    })
 }
 
 fn compute_fingerprint(zone: &Zone, drawing_tag: Option<u32>) -> u64 {

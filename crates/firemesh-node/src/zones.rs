@@ -1,13 +1,20 @@
 //! What the API and TAK input share when they mark a zone.
 
+use std::path::Path;
 use std::sync::{MutexGuard, PoisonError};
+use std::time::Duration;
+use std::{io, thread};
 
 use firemesh_types::{MessageBody, MessageId, MessageRefusal, ShownMessage, UnitId, UnixMs, Zone};
 
 use crate::clock::read_monotonic_clock;
+use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
 use crate::messages::MessageBoard;
-use crate::zone_ledger::ZoneLedger;
+use crate::warning::{ThrottledWarning, print_warning};
+use crate::zone_ledger::{ZONE_LEDGER_FILE_NAME, ZoneLedger};
+
+const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Neither the wall clock nor a disputed time counts, because a wrong one would make other nodes drop the zone.
 pub(crate) fn read_signing_time_ms(node: &NodeHandle) -> Result<UnixMs, MessageRefusal> {
@@ -65,6 +72,31 @@ impl<'a> ZoneView<'a> {
         self.ledger.is_withdrawn(zone, drawing_tag)
             && !self.iter_zones().any(|(_, held)| is_same_zone(held, zone))
     }
+}
+
+/// Loads the ledger, and then keeps it and its file current on a thread of its own.
+pub(crate) fn start_zone_ledger(node: &NodeHandle, state_directory: &Path) -> io::Result<()> {
+    let (node, path) = (node.clone(), state_directory.join(ZONE_LEDGER_FILE_NAME));
+    match node.zone_ledger.load_file(&path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            print_warning(format_args!(
+                "the node starts without {}: {error}",
+                path.display()
+            ));
+        }
+        _ => {}
+    }
+    spawn_essential_thread("zone-ledger", move || {
+        let mut warning = ThrottledWarning::default();
+        loop {
+            thread::sleep(LEDGER_POLL_INTERVAL);
+            let own_unit = node.read_state(|state| state.own_unit);
+            (node.zone_ledger).observe_board(&node.get_message_board(), own_unit);
+            if let Err(error) = node.zone_ledger.store_changes(&path) {
+                warning.print(format_args!("cannot store {}: {error}", path.display()));
+            }
+        }
+    })
 }
 
 /// The tag is signed with the zone, so an edit finds the zone after a restart or a lost disk.

@@ -17,7 +17,7 @@ use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
 use crate::handle::NodeHandle;
 use crate::position::PositionSource;
 use crate::shared::NodeState;
-use crate::zone_ledger::start_zone_ledger;
+use crate::zones::start_zone_ledger;
 pub use cot::{CertificateFile, CotConfig, TakServerConfig};
 pub use traffic::TrafficConfig;
 
