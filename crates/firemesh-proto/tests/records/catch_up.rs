@@ -181,6 +181,11 @@ fn measure_catch_up(seed: u8) -> [i64; 3] {
     let (start_ms, mut times_ms) = (mesh.get_unix_ms(), [0; 3]);
     let mut missing_ids = [day.open_emergency_ids, day.instruction_ids];
     while mesh.get_status(NEW_INDEX).has_missing_messages && times_ms[2] < 300_000 {
+        // New messages keep arriving beside the answers.
+        if mesh.get_unix_ms() % 500 == 0 {
+            let (unit, state) = (UnitId(1), DutyState::OnDuty);
+            (mesh.send_message(COMMAND_INDEX, MessageBody::Duty { unit, state })).unwrap();
+        }
         mesh.run_step();
         mesh.nodes[NEW_INDEX].publish_feed();
         times_ms[2] = mesh.get_unix_ms() - start_ms;

@@ -48,6 +48,8 @@ pub struct MessageAuthor {
     rate_limiter: RateLimiter,
     /// What the user has said since the boot, and what no message from a lost disk may displace.
     fresh_messages: BTreeMap<MessageId, Message>,
+    /// True once the user has raised an emergency in this boot.
+    has_raised_emergency: bool,
     signed_messages: Vec<Message>,
     /// True if another author signs under the same key.
     pub is_disabled: bool,
@@ -77,6 +79,7 @@ impl MessageAuthor {
             carrier: ReceiptCarrier::default(),
             rate_limiter: RateLimiter::default(),
             fresh_messages: BTreeMap::new(),
+            has_raised_emergency: false,
             signed_messages: Vec::new(),
             is_disabled: false,
         }
@@ -125,6 +128,11 @@ impl MessageAuthor {
             {
                 return Ok(vec![open.id]);
             }
+            // The node may lack some that others hold, so that their quota is full before its own.
+            let open = (store.iter_emergencies(key))
+                .filter(|held| store.get_cancellation(held.id).is_none());
+            (self.fresh_messages).extend(open.map(|held| (held.id, held.clone())));
+            self.has_raised_emergency = true;
             batch = list_emergencies_to_repeat(store, context, key, body);
         }
         let repeat_count = batch.len();
@@ -212,7 +220,8 @@ impl MessageAuthor {
         for id in store.take_displaced_ids() {
             if let Some(message) = self.fresh_messages.remove(&id)
                 && message.key == signatory.get_key()
-                && !precedes_held_emergencies(store, signatory.context, &message)
+                && (self.has_raised_emergency
+                    || !precedes_held_emergencies(store, signatory.context, &message))
             {
                 let _ = self.sign_and_add(store, signatory, &[message.body]);
             }

@@ -107,7 +107,7 @@ pub struct MessageStore {
     pub is_time_doubted: bool,
     rate_limiter: RateLimiter,
     changes: Vec<MessageChange>,
-    /// The node's own messages that a quota has displaced, until the author takes them.
+    /// What a quota has displaced, until the author takes them.
     displaced_ids: Vec<MessageId>,
 }
 
@@ -447,6 +447,7 @@ impl MessageStore {
             }
         }
         if entry.is_tombstone {
+            self.expire_ended_orders(context, &entry);
             self.remove_entry(id);
         }
         self.take_entry(id);
@@ -462,8 +463,7 @@ impl MessageStore {
         self.entries.insert(id, Box::new(entry));
         self.publish_entry(id);
         let displaced_ids = self.find_displaced(context, group);
-        (self.displaced_ids)
-            .extend(displaced_ids.filter(|id| self.entries[id].origin == Origin::Own));
+        self.displaced_ids.extend(displaced_ids);
         for id in self.list_covered(id).into_iter().chain(displaced_ids) {
             self.remove_entry(id);
         }

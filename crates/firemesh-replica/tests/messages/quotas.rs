@@ -330,6 +330,41 @@ fn emergency_of_a_restored_disk_is_not_raised_again_when_later_ones_displace_it(
     assert_eq!(author.take_signed_messages(), []);
 }
 
+#[test]
+fn tombstone_of_a_successor_takes_the_expired_order_with_it() {
+    let fleet = Fleet::enroll();
+    let (identity, order) = (&fleet.identities[1], fleet.send_order(COMMAND, 0));
+    let body = create_order(Some(get_id(&order)));
+    let undated = SignedMessage::sign(identity, MessageStamp::default(), body, None).unwrap();
+    let tombstone = undated.sign_again(identity, NOW_MS).unwrap();
+    let mut node = fleet.start_node();
+    node.merge_slowly([&order, &undated]);
+    node.time_ms = Some(NOW_MS + DAY_MS);
+    node.merge(&tombstone);
+    node.assert_shares(&[&tombstone]);
+}
+
+#[test]
+fn emergency_that_was_open_at_a_press_is_raised_again_if_those_of_a_lost_disk_displace_it() {
+    let fleet = Fleet::enroll();
+    let (mut node, mut author) = (fleet.start_node(), MessageAuthor::new([0; 32]));
+    let [open, press] = ["Two burned", ""].map(|text| MessageBody::Emergency {
+        text: text.to_owned(),
+    });
+    node.merge(&fleet.sign(CREW, 0, open.clone()));
+    (node.run_author(&fleet, |store, signatory| {
+        author.sign_bodies(store, signatory, &[press])
+    }))
+    .unwrap();
+    for serial in 1..EMERGENCY_QUOTA {
+        node.merge(&fleet.cancel(CREW, &fleet.raise_emergency(CREW, serial)));
+    }
+    node.run_author(&fleet, |store, signatory| {
+        author.repeat_displaced(store, signatory)
+    });
+    assert_eq!(author.take_signed_messages().pop().unwrap().body, open);
+}
+
 /// The known issue "A quota can still displace a message in force".
 #[test]
 #[should_panic(expected = "the open emergency is displaced")]

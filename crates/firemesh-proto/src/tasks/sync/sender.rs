@@ -484,7 +484,10 @@ impl Sender {
         };
         let records =
             (replica.spread.unconfirmed_ids.keys()).filter_map(|id| replica.records.get(*id));
-        for record in Vec::from_iter(records.filter(is_repeated).take(32).cloned()) {
+        let mut records = Vec::from_iter(records.filter(is_repeated));
+        // A day's unconfirmed orders must not keep an emergency back.
+        records.sort_by_key(|record| !record.is_preemptive);
+        for record in Vec::from_iter(records.into_iter().take(32).cloned()) {
             self.queue_push(context, &record);
         }
     }

@@ -181,6 +181,7 @@ impl Model {
             for (index, board) in self.boards.iter_mut().enumerate() {
                 let node = &mut self.mesh.nodes[index];
                 node.files.remove(&StateFile::MessageLog);
+                node.publish_feed();
                 if let Some((id, fact)) = board.apply_events(std::mem::take(&mut node.feed)) {
                     panic!(
                         "node {index} has reverted {fact:?} of {:?}",

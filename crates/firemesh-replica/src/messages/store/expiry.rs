@@ -52,11 +52,25 @@ impl MessageStore {
         (self.get_entry(id)).filter(|entry| entry.get_class() == Class::Order)
     }
 
+    fn iter_ended_orders(&self, entry: &Entry) -> impl Iterator<Item = &Message> {
+        let find_earlier =
+            |later: &Message| self.find_ended_order(&later.body).map(Entry::get_message);
+        std::iter::successors(find_earlier(entry.get_message()), move |later| {
+            find_earlier(later)
+        })
+    }
+
     /// Follows the whole chain, so that expired orders do not keep each other.
     pub(super) fn ends_unexpired_order(&self, context: MessageContext, entry: &Entry) -> bool {
-        let find_earlier = |later: &&Entry| self.find_ended_order(&later.get_message().body);
-        std::iter::successors(find_earlier(&entry), find_earlier)
-            .any(|order| !context.is_expired(order.get_message()))
+        (self.iter_ended_orders(entry)).any(|order| !context.is_expired(order))
+    }
+
+    /// Call it before `entry` is removed between two refreshes, or they would be in force until the next.
+    pub(super) fn expire_ended_orders(&mut self, context: MessageContext, entry: &Entry) {
+        let ids = Vec::from_iter(self.iter_ended_orders(entry).map(|order| order.id));
+        for id in ids.into_iter().rev() {
+            self.expire_entry(context, id);
+        }
     }
 
     pub(super) fn expire_entry(&mut self, context: MessageContext, id: MessageId) {
