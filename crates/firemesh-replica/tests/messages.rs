@@ -348,10 +348,10 @@ fn flooder_is_refused_and_delays_no_other_sender_key_or_class() {
         .count()
     };
     assert_eq!(count_taken(&mut node, 0..200), 72);
-    node.now = node.now + Duration::from_secs(5);
+    node.now = node.now + Duration::from_secs(25);
     assert_eq!(count_taken(&mut node, 200..300), 0);
     node.sender = Some(UnitId(3));
-    assert_eq!(count_taken(&mut node, 200..208), 4);
+    assert_eq!(count_taken(&mut node, 200..228), 24);
     assert_eq!(node.list_shared().len(), EMERGENCY_QUOTA as usize);
     assert!(node.merge(&fleet.raise_emergency(3, 0)));
     assert!(node.merge(&fleet.sign(
@@ -361,7 +361,7 @@ fn flooder_is_refused_and_delays_no_other_sender_key_or_class() {
             text: "Water".to_owned()
         }
     )));
-    assert!(node.merge(&fleet.cancel(COMMAND, &fleet.raise_emergency(CREW, 201))));
+    assert!(node.merge(&fleet.cancel(COMMAND, &fleet.raise_emergency(CREW, 211))));
 }
 
 #[test]

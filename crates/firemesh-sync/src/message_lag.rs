@@ -204,7 +204,7 @@ mod tests {
         let seconds = list_lagging_seconds(|second| {
             let sets = match second {
                 12..14 | 30..35 => [0..8, 0..9],
-                16..24 => [0..9, 0..second - 16],
+                16..28 => [0..9, 0..(second - 16) / 4],
                 _ => [0..9, 0..9],
             };
             sets.map(create_records).into()

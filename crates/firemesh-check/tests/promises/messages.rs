@@ -2,7 +2,8 @@ use firemesh_check::record::{DiskMode, TruthEvent};
 use firemesh_check::report::MessageKind;
 use firemesh_check::{Clause, Promise};
 use firemesh_types::{
-    FeedEvent, Message, MessageBody, MessageId, ReceiptState, ShownMessage, Trust, UnitRole,
+    DutyState, FeedEvent, Message, MessageBody, MessageId, ReceiptState, ShownMessage, Trust,
+    UnitRole, Zone, ZoneKind, ZoneShape,
 };
 
 use crate::fixture::*;
@@ -246,4 +247,51 @@ fn only_an_emergency_is_newly_shown_under_a_retired_key() {
         &create_message(3, 9, MessageBody::Text { text }),
     );
     run.assert_violations(&[(Clause::UnauthorizedMessage, 1)]);
+}
+
+#[test]
+fn hazard_division_or_stand_down_of_a_retired_key_needs_a_flag() {
+    let mut run = Run::new(4, 40.0);
+    run.start_rogue(3, "replay", 11.0);
+    let mut run = run.play_with(|origin, _, _| (origin != 3).then_some(LATENCY_S));
+    let (unit, role) = (to_unit(3), UnitRole::Command);
+    (run.truth).push((0.0, TruthEvent::RoleCertified { unit, role }));
+    run.publish(0, 15.0, FeedEvent::KeyRevoked(create_key(3, 0)));
+    let create_zone = |kind| {
+        MessageBody::Zone(
+            Zone {
+                kind,
+                name: String::new(),
+                shape: ZoneShape::Line(Vec::new()),
+                expiry_ms: 0,
+                drawing_tag: None,
+                excluded_keys: Vec::new(),
+            }
+            .into(),
+        )
+    };
+    let (division, state) = ("B".to_owned(), DutyState::Released);
+    for (body, allowed_trusts) in [
+        (
+            create_zone(ZoneKind::DropZone),
+            &[Trust::Revoked, Trust::Replaced][..],
+        ),
+        (create_zone(ZoneKind::SafetyZone), &[]),
+        (
+            MessageBody::Division { unit, division },
+            &[Trust::Revoked, Trust::Replaced],
+        ),
+        (MessageBody::Duty { unit, state }, &[Trust::Revoked]),
+    ] {
+        for trust in [Trust::Trusted, Trust::Revoked, Trust::Replaced] {
+            let message = create_message(3, 8, body.clone());
+            let event = FeedEvent::MessageShown(Box::new(ShownMessage { message, trust }));
+            let run = run.with(|run| run.publish(0, 20.0, event));
+            if allowed_trusts.contains(&trust) {
+                run.assert_passes();
+            } else {
+                run.assert_violations(&[(Clause::UnauthorizedMessage, 1)]);
+            }
+        }
+    }
 }

@@ -203,6 +203,17 @@ fn node_refuses_what_its_key_may_not_say_and_what_is_no_text() {
     fleet.set_connected(&charlie, false);
     (0..12).for_each(|_| _ = run_command(&fleet, "text Again", &charlie));
     assert_refused(&fleet, "text Again", &charlie, "429 Too Many Requests");
+    // The rate allows one more text each 10 s, and the 17th would displace the first.
+    for _ in 12..16 {
+        wait_until("the rate allows a text", 2 * STARTUP_TIMEOUT, || {
+            (fleet.run_node_command("text Again", &charlie).0 == 0).then_some(())
+        });
+    }
+    wait_until("the quota refuses a text", 2 * STARTUP_TIMEOUT, || {
+        let (code, text) = fleet.run_node_command("text Again", &charlie);
+        assert_eq!(code, 2, "{text}");
+        text.contains("command has not received").then_some(())
+    });
 }
 
 #[test]

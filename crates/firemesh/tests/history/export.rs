@@ -182,7 +182,13 @@ fn state_of_version_1_is_exported_whole_with_its_proof() {
     );
     let positions = run_history(directory, "0 --extracted files");
     assert_eq!(crate::read_rows(&positions).len(), 53);
-    assert_eq!(positions.stdout, run_history(directory, "0").stdout);
+    // Only the state directory has a gap after its last position.
+    let stored = run_history(directory, "0");
+    assert_eq!(
+        (positions.status, &positions.stdout),
+        (stored.status, &stored.stdout)
+    );
+    assert!(stored.stderr.starts_with(&positions.stderr), "{stored:?}");
 }
 
 #[test]

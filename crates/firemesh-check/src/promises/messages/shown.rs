@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use firemesh_types::{
-    FeedEvent, KeyId, Message, MessageBody, MessageId, ReceiptState, UnitId, UnitRole,
+    FeedEvent, KeyId, Message, MessageBody, MessageId, ReceiptState, Trust, UnitId, UnitRole,
 };
 use rayon::prelude::*;
 
@@ -193,8 +193,9 @@ impl ShownMessages {
                     };
                     let is_new = seen.insert((key, id));
                     let needs_trusted_key = match &message.body {
-                        MessageBody::Zone(zone) => !zone.kind.is_hazard(),
-                        MessageBody::Division { .. } => false,
+                        // These spread under a retired key, but only with a flag.
+                        MessageBody::Zone(zone) if zone.kind.is_hazard() => trust == Trust::Trusted,
+                        MessageBody::Division { .. } => trust == Trust::Trusted,
                         // It counts as `on_duty`.
                         MessageBody::Duty { .. } if trust.is_compromised() => false,
                         body => !body.is_alarming(),
