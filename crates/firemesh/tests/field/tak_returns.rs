@@ -194,9 +194,12 @@ fn withdrawal_outlasts_a_renewal_across_a_partition() {
     fleet.set_connected(&charlie, false);
     run_command(&fleet, "zone withdraw SZ", &charlie, 0);
     post_json(&base, "/v1/zones", &format_renewal(&zone));
+    // Charlie lists no zone even before the renewal arrives, so it awaits a later one.
+    let arguments = "zone add safety_zone --name Later --point 44.2,-121.3";
+    run_command(&fleet, arguments, &base, 0);
     fleet.set_connected(&charlie, true);
     for node in [&base, &charlie] {
-        wait_for_zones(node, &[]);
+        wait_for_zones(node, &["Later"]);
     }
 }
 
