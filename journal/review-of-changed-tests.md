@@ -113,3 +113,50 @@ No limit, seed or workload of a simulation changed, and no test that passed is n
 | Three tests of the state directory's version | They follow version 3, and one now covers both earlier releases. |
 | `.ci/run` runs real processes after the builds and simulations | The same steps and limits, and more unit tests of the black box. The tests of real processes now meet less load. |
 | Renamed fields, shared helpers, and `excluded_keys` in literals | No change. The largest zone now has a full list of those keys. |
+
+## From 31072b54 to 3b9855ca
+
+Model-labelled, by a language model (Claude) that wrote none of these changes. A script compared every Rust test, test helper and test constant. The model read each difference, and those of the checker, the Python tests, the fuzz targets and `.ci/`.
+No other model has reviewed its restorations. No test that passed is newly marked. [The limits of simulations](totals-of-five-seeds.md#review) have their own review.
+
+### Weakened, and restored
+
+All of these pass.
+
+| Test | Loss | Now |
+| --- | --- | --- |
+| The checker's `unauthorized_message` | Hazards and divisions now spread under a retired key, and the clause accepted them even as trusted. The exemptions had no test. | They need a flag: `hazard_division_or_stand_down_of_a_retired_key_needs_a_flag` |
+| `flooder_is_refused_and_delays_no_other_...` | The flooder had to stay refused for 5 s, not 25 | 25 s. The larger counts follow the new quotas. |
+| `running_node_lags_only_after_the_deadline_...` | The new neighbour lagged for 8 s, not 12, and gained a message each second | 12 s, with one in 4 s. A neighbour that gains none now counts, as intended. |
+| `node_refuses_what_its_key_may_not_say_...` | It met the rate before the larger quota, so no process showed the refusal of an unreceived text | It waits for the rate, which takes about 40 s. |
+| `state_of_version_1_is_exported_whole_...` | It compared only standard output | Also the exit status, and standard error up to the new last gap |
+| `withdrawal_outlasts_a_renewal_across_a_partition` | Once unmarked, it no longer waited for the renewal at the node that had withdrawn the zone | It waits for a zone that was signed after the renewal. |
+
+### They follow an intended change
+
+| Tests | Change |
+| --- | --- |
+| The checker's exemption of a compromised key's duty state, `revoked_key_cancels_and_orders_nothing` | That state is held, and counts as `on_duty`. A test of the board shows that. **The checker only assumes it.** |
+| `revocation_removes_a_safety_zone_...` | A retired key's hazard spreads. |
+| `result_depends_on_neither_order_...`, `only_the_issuers_tally_...` | An answer is held only with its target. So the first is **narrower**: both nodes have both orders, and get each message twice. |
+| `replayed_emergency_stays_away_...`, `stored_emergency_is_raised_again_...`, `bad_event_is_reported_once_...` | The same cases at larger limits |
+| `cancellation_is_not_repeated_if_its_boot_kept_running` | Reversed, because a client may have been away. The replacement also tests the bound. |
+| `listeners_show_true_ages_up_to_nine_hops_...` | A ninth listener now has a time, and its age is checked. No assertion limits the hops any more. |
+| `unit_that_loses_its_state_signs_...` | It has a witness, without which the unit now waits for 60 s. |
+| `full_disk_takes_a_new_incident` | Each incident has its own counter, which must be writable. |
+| `renewed_zone_follows_its_drawing_...`, `largest_zone_fits_...`, `author_displaces_no_zone_...` | A renewal keeps the id, so there is no earlier id whose withdrawal could be refused. |
+| Four tests of `authority/main.rs` | A file has more certificates, and a hop key beside its revocation. They still match exact lists. |
+| `alert_export_fails_...`, `consistent_log_without_...`, `write_segments`, `create_view`, `gap_is_for_lack_of_a_fix_...` | New gaps, the incident's file and a hub's fill need more set-up. The earlier assertions remain. |
+| Three tests of the state directory's version | Version 5 |
+
+### As strict, or stricter
+
+| Tests | Verdict |
+| --- | --- |
+| `emergencies_cross_six_hops_...` | No longer marked, and on four seeds |
+| `tak_client_draws_moves_and_deletes_...` | Only the disk can now keep the zone. |
+| `merged_copy_issues_a_hop_key_...` | It includes discarded identities. |
+| `test_check_simulations.py` | Every earlier case, and three more refusals |
+| Tests of the clock, CoT input, perimeter labels, unit lists, the archive, the zone list and `shift_start.rs`; the package check and `backhaul_node` | They only gain cases or assertions. |
+| The meshes of `firemesh-proto/tests` | New options, with the earlier behaviour by default |
+| `measure_catch_up`, the message model, `tests/days` | More load, an earlier read of the feed, and an orderly exit |
