@@ -9,7 +9,7 @@
 | An old copy's hop key reached a replaced device | An entry for one unit does not name its key | The file has that unit's certificate | `hop_key_for_the_replaced_key_of_a_unit_with_its_own_entry_is_refused` |
 | `sync` found nothing to do while the mesh lacked a revocation | It issued records only with a new hop key | It issues and lists all that the node lacks | `merge_issues_whatever_the_node_lacks` |
 | A discarded identity unwrapped every later hop key | It holds the subtree keys of its id | That id shares no key, and the discard replaces the hop key | `merged_copy_issues_a_hop_key_for_exactly_the_current_identities` |
-| After the repair, a unit never showed another, and ignored its neighbours after that one's emergency | Its roster had the discarded key, and the message did not verify | `sync` writes a new roster and says who needs it. A message that verifies with a refused certificate brings no blame | `message_under_a_repeated_id_is_not_blamed_on_its_forwarder`, `sync_names_the_rosters_with_a_discarded_key` |
+| After the repair, a unit never showed another, and ignored its neighbours after that one's emergency | Its roster had the discarded key, and the message did not verify | `sync` writes a new roster and says who needs it. A message under a refused certificate brings no blame, as on the backhaul | `message_under_a_repeated_id_is_not_blamed_on_its_forwarder`, `sync_names_the_rosters_with_a_discarded_key` |
 | After 11,700 rotations no file could be submitted | Each file repeated every rotation | It has one certificate for each unit | `file_does_not_grow_with_the_rotations_of_a_unit` |
 | A late file of the only authority was reported as a conflict | Any rotation that was new to the node counted | Only a unit's newest does, if the hop key has an entry for it | `late_file_of_a_rotation_that_was_since_superseded_is_no_conflict` |
 

@@ -367,3 +367,34 @@ fn readmission_and_identity_carry_every_revocation_with_their_hop_keys() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the roster has the abandoned rotation")]
+fn rotation_that_was_never_submitted_reaches_no_later_device() {
+    let mut operator = Operator::new(1, 2);
+    operator.rotate_unit(1);
+    operator.enroll_unit();
+    let certificates = operator.authority.build_roster().certificates;
+    let has_rotation = certificates
+        .iter()
+        .any(|certificate| certificate.key.epoch > 0);
+    assert!(!has_rotation, "the roster has the abandoned rotation");
+}
+
+#[test]
+#[should_panic(expected = "the identity has the hop key without its rotation")]
+fn identity_carries_the_rotation_of_each_hop_key() {
+    let mut operator = Operator::new(1, 3);
+    let file = operator.rotate_unit(1);
+    operator.rotate_unit(2);
+    let [.., rotated, later] = &operator.identities[..] else {
+        unreachable!()
+    };
+    let has_hop_key = later.hop_key_records.contains(file.last().unwrap());
+    let has_rotation =
+        (later.hop_key_records).contains(&Record::Certificate(rotated.certificate.clone()));
+    assert!(
+        has_rotation || !has_hop_key,
+        "the identity has the hop key without its rotation"
+    );
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use firemesh_log::{
     Certificate, HopKeyChunk, Proof, ProofError, Record, RecordSnapshot, Roster, Scheme,
-    SignedMessage, is_certificate, is_message,
+    is_certificate, is_message,
 };
 use firemesh_sync::Collection;
 use firemesh_sync::records::{HeldRecord, compute_proof_id, compute_record_id};
@@ -52,11 +52,7 @@ impl Replica {
             }
         } else if self.records.get(compute_record_id(bytes)).is_none() {
             if is_message(bytes) {
-                // An honest sender may hold the other certificate of the signer's key (R9).
-                return (self.add_received_message(now, sender, bytes, outputs)).or_else(|error| {
-                    SignedMessage::verify(bytes, &|key| self.refused_certificates.get(&key))
-                        .map_or(Err(error), |_| Ok(()))
-                });
+                return self.add_received_message(now, sender, bytes, outputs);
             }
             let record =
                 Record::decode(bytes, self.get_incident()).map_err(|_| RecordError::Invalid)?;
