@@ -9,7 +9,7 @@ use firemesh_types::{MessageId, PictureEntry, Trust, UnitId, UnitKind, UnixMs, Z
 use crate::airspace::Airspace;
 use crate::crew::CrewMonitor;
 use crate::severity::Severity;
-use crate::zone::{assess_zones, list_forbidden_kinds};
+use crate::zone::list_forbidden_kinds;
 use crate::{
     AgedFix, AlertConfig, BurnedGround, Cause, IndexedZone, ReportedAircraft, StandDown,
     compute_fix_age_ms, compute_last_heard_ms,
@@ -111,7 +111,7 @@ enum AlertKey {
     Conflict([UnitId; 2]),
     ReportedConflict(UnitId, u32),
     BurnedGround(UnitId),
-    Zone(UnitId, ZoneKind),
+    Zone(UnitId, MessageId),
     Untrusted(UnitId),
     Overdue(UnitId),
 }
@@ -293,6 +293,7 @@ impl AlertMonitor {
         }
     }
 
+    /// Each zone has an alert of its own, so that an acknowledged one hides no other.
     fn confirm_zone_alert(
         &mut self,
         unit: UnitId,
@@ -300,20 +301,23 @@ impl AlertMonitor {
         signed: Option<AgedFix>,
         unsigned: Option<AgedFix>,
     ) {
-        let raised_cause = (self.alerts.get(&AlertKey::Zone(unit, kind))).map(|alert| alert.cause);
-        let mut positions = (unsigned.into_iter())
-            .map(|own| (own, PositionSource::Unsigned(unit, own)))
-            .chain(signed.map(|last| (last, PositionSource::Entry)));
-        let assessed = positions.find_map(|(position, source)| {
-            let cause = assess_zones(&self.zones, kind, &position.fix, raised_cause)?;
-            Some((cause, source))
-        });
-        // The loss of the position ends no alert.
-        let held = raised_cause.filter(|cause| {
-            signed.or(unsigned).is_none()
-                && (self.zones.iter()).any(|zone| cause.get_zone() == Some(zone.id))
-        });
-        if let Some((cause, source)) = assessed.or(held.zip(Some(PositionSource::Entry))) {
+        let zones = self.zones.iter().filter(|zone| zone.kind == kind);
+        let causes = Vec::from_iter(zones.filter_map(|zone| {
+            let raised_alert = self.alerts.get(&AlertKey::Zone(unit, zone.id));
+            let mut positions = (unsigned.into_iter())
+                .map(|own| (own, PositionSource::Unsigned(unit, own)))
+                .chain(signed.map(|last| (last, PositionSource::Entry)));
+            let assessed = positions.find_map(|(position, source)| {
+                Some((
+                    zone.assess_fix(&position.fix, raised_alert.is_some())?,
+                    source,
+                ))
+            });
+            // The loss of the position ends no alert.
+            let held = raised_alert.filter(|_| signed.or(unsigned).is_none());
+            assessed.or(held.map(|alert| (alert.cause, PositionSource::Entry)))
+        }));
+        for (cause, source) in causes {
             self.confirm_alert(unit, cause, source);
         }
     }
@@ -423,7 +427,7 @@ impl AlertMonitor {
             Cause::ReportedAircraftConflict { address, .. } => {
                 AlertKey::ReportedConflict(unit, address)
             }
-            Cause::InsideZone { kind, .. } => AlertKey::Zone(unit, kind),
+            Cause::InsideZone { zone, .. } => AlertKey::Zone(unit, zone),
             Cause::Untrusted => AlertKey::Untrusted(unit),
             Cause::Overdue { .. } => AlertKey::Overdue(unit),
         };
@@ -436,7 +440,6 @@ impl AlertMonitor {
                 let mut severity = alert.severity;
                 let has_escalated = severity.update(&cause, &self.config)
                     || distrusts != alert.distrusts
-                    || cause.get_zone() != alert.cause.get_zone()
                     || matches!(cause, Cause::Emergency(_)) && cause != alert.cause;
                 (
                     alert.occurrence_number,

@@ -1,7 +1,5 @@
 //! Where a unit is relative to a zone.
 
-use std::sync::Arc;
-
 use firemesh_types::{Fix, MessageId, UnitKind, Zone, ZoneKind, ZoneShape};
 
 use crate::edge_index::EdgeIndex;
@@ -109,6 +107,24 @@ impl IndexedZone {
         }
     }
 
+    /// Returns the cause of the alert of a unit at `fix` that must keep out.
+    pub(crate) fn assess_fix(&self, fix: &Fix, is_raised: bool) -> Option<Cause> {
+        if !self.may_contain(fix) {
+            return None;
+        }
+        let ZoneOffset { is_inside, edge } = self.measure_offset(fix)?;
+        let exit = match is_inside {
+            true => edge,
+            false if is_raised && edge.distance_m < EXIT_DISTANCE_M => Edge {
+                distance_m: 0.0,
+                bearing_deg: (edge.bearing_deg + 180.0) % 360.0,
+            },
+            false => return None,
+        };
+        let (kind, zone) = (self.kind, self.id);
+        Some(Cause::InsideZone { kind, zone, exit })
+    }
+
     /// A cheap test. The factor covers the change of the east-west scale across the zone.
     fn may_contain(&self, fix: &Fix) -> bool {
         self.origin.compute_distance_m(fix) <= 1.1 * self.reach_m + EXIT_DISTANCE_M
@@ -123,34 +139,4 @@ pub(crate) fn list_forbidden_kinds(kind: UnitKind) -> &'static [ZoneKind] {
         UnitKind::Aircraft => &[ZoneKind::NoFlyZone],
         UnitKind::Repeater | UnitKind::Viewer => &[],
     }
-}
-
-/// Of overlapping zones of `kind`, that of `raised_cause` counts, and else the hardest to leave.
-pub(crate) fn assess_zones(
-    zones: &[Arc<IndexedZone>],
-    kind: ZoneKind,
-    fix: &Fix,
-    raised_cause: Option<Cause>,
-) -> Option<Cause> {
-    let raised_id = raised_cause.and_then(|cause| cause.get_zone());
-    let candidates = (zones.iter()).filter(|zone| zone.kind == kind && zone.may_contain(fix));
-    let entered = candidates.filter_map(|zone| {
-        let ZoneOffset { is_inside, edge } = zone.measure_offset(fix)?;
-        let is_raised = raised_id == Some(zone.id);
-        let exit = match is_inside {
-            true => edge,
-            false if is_raised && edge.distance_m < EXIT_DISTANCE_M => Edge {
-                distance_m: 0.0,
-                bearing_deg: (edge.bearing_deg + 180.0) % 360.0,
-            },
-            false => return None,
-        };
-        Some((
-            (is_inside, is_raised, exit.distance_m as u64),
-            zone.id,
-            exit,
-        ))
-    });
-    let (_, zone, exit) = entered.max_by_key(|(rank, ..)| *rank)?;
-    Some(Cause::InsideZone { kind, zone, exit })
 }

@@ -111,9 +111,29 @@ fn alert_ends_only_with_the_zone_or_a_position_well_outside() {
     assert_eq!(run_pass(&mut monitor, lost, 0), raised);
     monitor.set_zones(vec![make_zone(1, ZoneKind::DropZone, make_square())]);
     assert_eq!(run_pass(&mut monitor, lost, 0), []);
-    // An acknowledgement of the first zone's alert does not cover the second's.
     let alerts = run_pass(&mut monitor, make_unit(UnitKind::Crew, 5.0), 0);
-    assert_eq!(alerts, [(ZoneKind::DropZone, 1)]);
+    assert_eq!(alerts, raised);
+    // An acknowledgement of the first zone's alert does not cover the second's.
+    let confirmed = monitor.iter_alerts().find(|alert| !alert.is_clearing);
+    assert_eq!(confirmed.unwrap().occurrence_number, 2);
+}
+
+#[test]
+fn each_of_two_overlapping_zones_has_its_own_alert() {
+    for kind in [ZoneKind::DropZone, ZoneKind::NoFlyZone] {
+        let mut monitor = AlertMonitor::new(AlertConfig::default(), SLOT_MS);
+        let zones = [1, 2].map(|number| make_zone(number, kind, make_square()));
+        for zone_count in [1, 2] {
+            monitor.set_zones(zones[..zone_count].to_vec());
+            run_pass(&mut monitor, make_unit(UnitKind::Drone, 100.0), 0);
+        }
+        let alerts =
+            (monitor.iter_alerts()).map(|alert| (alert.cause.get_zone(), alert.occurrence_number));
+        assert_eq!(
+            Vec::from_iter(alerts),
+            [(Some(zones[0].id), 1), (Some(zones[1].id), 2)]
+        );
+    }
 }
 
 #[test]

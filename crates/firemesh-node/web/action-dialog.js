@@ -1,6 +1,6 @@
 // The one dialog in which a user completes and confirms a signed message.
 
-import { describeFailure } from "./api.js";
+import { createRequestId, describeFailure, postJson } from "./api.js";
 import { createElement, getElement, setText } from "./dom.js";
 
 /** @typedef {[value: string, label: string]} Choice */
@@ -12,7 +12,8 @@ import { createElement, getElement, setText } from "./dom.js";
  * @property {string} [note]
  * @property {ActionField[]} [fields]
  * @property {string} confirmLabel
- * @property {(values: Record<string, string>) => unknown} submit The dialog stays open if it fails.
+ * @property {(values: Record<string, string>, post: (path: string, body: object) => Promise<unknown>) => unknown} submit
+ *   The dialog stays open if it fails. `post` signs a request once, however often the user confirms it.
  */
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("action"));
@@ -20,11 +21,16 @@ const form = /** @type {HTMLFormElement} */ (getElement("action-form"));
 const confirmButton = /** @type {HTMLButtonElement} */ (getElement("action-confirm"));
 getElement("action-close").addEventListener("click", () => dialog.close());
 
+/** @type {(() => void)[]} Each shows an action again that has failed while another was open. */
+const failedActions = [];
+dialog.addEventListener("close", () => dialog.open || failedActions.shift()?.());
+
 /** @param {Action} action */
-export function openAction({ title, note = "", fields = [], confirmLabel, submit }) {
+export function openAction(action, requestId = createRequestId(), failure = "") {
+  const { title, note = "", fields = [], confirmLabel, submit } = action;
   setText(getElement("action-title"), title);
   setText(getElement("action-note"), note);
-  setText(getElement("action-error"), "");
+  setText(getElement("action-error"), failure);
   setText(confirmButton, confirmLabel);
   confirmButton.disabled = false;
   getElement("action-fields").replaceChildren(...fields.map(createField));
@@ -34,12 +40,17 @@ export function openAction({ title, note = "", fields = [], confirmLabel, submit
     const values = Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
     let failure = "";
     try {
-      await submit(values);
+      await submit(values, (path, body) => postJson(path, body, requestId));
     } catch (error) {
       failure = describeFailure(error);
     }
     // The user may have opened another action meanwhile.
-    if (form.onsubmit !== handleSubmit) return;
+    if (form.onsubmit !== handleSubmit) {
+      if (!failure) return;
+      const filledFields = fields.map((field) => ({ ...field, value: values[field.name] }));
+      const reopenAction = () => openAction({ ...action, fields: filledFields }, requestId, failure);
+      return dialog.open ? void failedActions.push(reopenAction) : reopenAction();
+    }
     confirmButton.disabled = false;
     setText(getElement("action-error"), failure);
     if (!failure) dialog.close();

@@ -20,7 +20,7 @@ export function openCancellation({ id, signed_by }) {
     title: `Cancel the emergency of ${signed_by.callsign}?`,
     note: "It ends at every node. Cancel it only if nobody needs help.",
     confirmLabel: "Cancel emergency",
-    submit: () => postJson(`emergencies/${id}/cancellation`, {}),
+    submit: (_, post) => post(`emergencies/${id}/cancellation`, {}),
   });
 }
 
@@ -29,7 +29,7 @@ export function openText() {
     title: "Text to command",
     fields: [{ name: "text", label: "Text", isRequired: true }],
     confirmLabel: "Send",
-    submit: ({ text }) => postJson("texts", { text }),
+    submit: ({ text }, post) => post("texts", { text }),
   });
 }
 
@@ -41,7 +41,7 @@ export function openOrder(units) {
     title: "New order",
     fields: [createTargetField("To", units, everyone), { name: "text", label: "Order", isRequired: true }],
     confirmLabel: "Send",
-    submit: ({ target, text }) => postJson("orders", { text, ...JSON.parse(target) }),
+    submit: ({ target, text }, post) => post("orders", { text, ...JSON.parse(target) }),
   });
 }
 
@@ -53,7 +53,7 @@ export function openReplacement({ id, text, not_received, received, acknowledged
     note: `To the same units, instead of: ${text}`,
     fields: [{ name: "text", label: "Order", isRequired: true }],
     confirmLabel: "Send",
-    submit: ({ text }) => postJson("orders", { text, units, supersedes: id }),
+    submit: ({ text }, post) => post("orders", { text, units, supersedes: id }),
   });
 }
 
@@ -68,7 +68,7 @@ export function openDutyChange(units) {
     note: "A unit that is not on duty raises no alarm when it falls silent. Account for it first.",
     fields: [createTargetField("Of", units, []), { name: "state", label: "State", choices, value }],
     confirmLabel: "Set",
-    submit: ({ target, state }) => postJson("duty", { state, ...JSON.parse(target) }),
+    submit: ({ target, state }, post) => post("duty", { state, ...JSON.parse(target) }),
   });
 }
 
@@ -83,9 +83,9 @@ export function openAssignment({ data }) {
       { name: "name", label: "Name, beside the callsign", value: current.name },
     ],
     confirmLabel: "Assign",
-    submit: (values) => {
+    submit: (values, post) => {
       const changes = Object.entries(values).filter(([name, value]) => value !== current[name]);
-      return changes.length > 0 && postJson("assignments", { units: [data.id], ...Object.fromEntries(changes) });
+      return changes.length > 0 && post("assignments", { units: [data.id], ...Object.fromEntries(changes) });
     },
   });
 }
@@ -96,11 +96,15 @@ export function openAssignment({ data }) {
  */
 function createTargetField(label, units, firstChoices) {
   const divisions = units.length > 1 ? [...new Set(units.flatMap(({ data }) => data.division ?? []))].sort() : [];
+  // A unit may be called "Division A", and "A" and "Division A" may be two divisions.
+  const describeDivision = (/** @type {string} */ name) =>
+    `${divisions.includes(formatDivision(name)) ? name : formatDivision(name)} (whole division)`;
+  const describeUnit = (/** @type {Unit} */ { label, data }) => `${label} (one ${data.kind})`;
   const choices = /** @type {Choice[]} */ ([
     ...(units.length > 1 ? [["", "Choose"]] : []),
     ...firstChoices,
-    ...divisions.map((division) => [JSON.stringify({ divisions: [division] }), formatDivision(division)]),
-    ...[...units].sort(compareCallsigns).map((unit) => [JSON.stringify({ units: [unit.data.id] }), unit.label]),
+    ...divisions.map((division) => [JSON.stringify({ divisions: [division] }), describeDivision(division)]),
+    ...[...units].sort(compareCallsigns).map((unit) => [JSON.stringify({ units: [unit.data.id] }), describeUnit(unit)]),
   ]);
   return { name: "target", label, choices, isRequired: units.length > 1 };
 }

@@ -189,16 +189,20 @@ import { loadValue, storeValue } from "./storage.js";
 const REQUEST_TIMEOUT_MS = 5000;
 /** The node waits up to 20 s for its disk. */
 const POST_TIMEOUT_MS = 25_000;
+/** In a name, one would reverse the distance or the signer that follows it. */
+const DIRECTION_CONTROLS = /[\u202a-\u202e\u2066-\u2069]/g;
 const TOKEN_STORAGE_KEY = "firemesh-token";
 
 export class ApiError extends Error {
   /**
    * @param {number} status
-   * @param {string | undefined} cause
+   * @param {{error?: string, is_signed?: boolean} | null} body
    */
-  constructor(status, cause) {
-    super(cause ?? `the node answered with HTTP status ${status}`);
+  constructor(status, body) {
+    super(body?.error ?? `the node answered with HTTP status ${status}`);
     this.status = status;
+    /** The node spreads the message, and has only failed to store it. */
+    this.isSigned = body?.is_signed ?? false;
   }
 }
 
@@ -214,36 +218,42 @@ export function hasToken() {
 /**
  * @param {string} path
  * @param {object} [body] Makes the request a POST.
+ * @param {string} [requestId] The node signs a POST once, however often it is repeated under this id.
  */
-export async function fetchResponse(path, body) {
+export async function fetchResponse(path, body, requestId) {
   const token = loadValue("sessionStorage", TOKEN_STORAGE_KEY);
   const response = await fetch(`v1/${path}`, {
     method: body ? "POST" : "GET",
     headers: {
       ...(token !== null && { authorization: `Bearer ${token}` }),
-      ...(body && { "content-type": "application/json" }),
+      ...(body && { "content-type": "application/json", "idempotency-key": requestId ?? createRequestId() }),
     },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(body ? POST_TIMEOUT_MS : REQUEST_TIMEOUT_MS),
   });
-  if (!response.ok) throw new ApiError(response.status, (await response.json().catch(() => null))?.error);
+  if (!response.ok) throw new ApiError(response.status, await response.json().catch(() => null));
   return response;
 }
 
 /**
  * Resolves once the node has stored the message.
- * @type {(path: string, body: object) => Promise<unknown>}
+ * @type {(path: string, body: object, requestId?: string) => Promise<unknown>}
  */
-export async function postJson(path, body) {
-  return (await fetchResponse(path, body)).json();
+export async function postJson(path, body, requestId) {
+  return (await fetchResponse(path, body, requestId)).json();
+}
+
+/** `crypto.randomUUID` is missing from a page that a tablet loads over HTTP. */
+export function createRequestId() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
 
 /** @param {unknown} error */
 export function describeFailure(error) {
-  return `Not confirmed: ${error instanceof ApiError ? error.message : "the node does not answer"}.`;
+  return `Not confirmed: ${error instanceof ApiError ? error.message : "the node did not answer"}.`;
 }
 
 /** @param {string} path */
 export async function fetchJson(path) {
-  return (await fetchResponse(path)).json();
+  return JSON.parse((await (await fetchResponse(path)).text()).replace(DIRECTION_CONTROLS, ""));
 }

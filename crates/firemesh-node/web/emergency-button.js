@@ -1,18 +1,22 @@
 // Raises the unit's emergency: at once after a hold, and after a confirmation with optional text after a tap.
 
 import { openAction } from "./action-dialog.js";
-import { ApiError, describeFailure, postJson } from "./api.js";
+import { ApiError, createRequestId, describeFailure, postJson } from "./api.js";
 import { getElement } from "./dom.js";
+import { loadValue, storeValue } from "./storage.js";
+
+/** @typedef {{requestId: string, text: string}} Press */
 
 /** style.css animates the button for as long. */
 const HOLD_DURATION_MS = 1000;
 const RETRY_INTERVAL_MS = 1000;
+const STORAGE_KEY = "firemesh-unsent-emergencies";
 
 export class EmergencyButton {
   /** @type {string | null} Why the node has not confirmed the emergency. It is empty during the first request. */
   failure = null;
-  /** @type {string[]} The unit's open emergencies in the node's last answer. */
-  openIds = [];
+  /** @type {Press[]} Those that the node has not confirmed, the oldest first. They outlast a reload. */
+  #presses = JSON.parse(loadValue("sessionStorage", STORAGE_KEY) ?? "[]");
   #holdTimer = 0;
   #hasCompletedHold = false;
   #onChange;
@@ -33,7 +37,7 @@ export class EmergencyButton {
       this.#holdTimer = window.setTimeout(() => {
         this.#hasCompletedHold = true;
         endHold();
-        if (this.openIds.length === 0) void this.#raiseEmergency("");
+        this.#raiseEmergency("");
       }, HOLD_DURATION_MS);
     });
     for (const type of ["pointerup", "pointercancel", "pointerleave"]) button.addEventListener(type, endHold);
@@ -46,33 +50,51 @@ export class EmergencyButton {
         note: "Every unit is alerted. Holding SOS for a second does the same.",
         fields: [{ name: "text", label: "What is wrong (optional)" }],
         confirmLabel: "Raise emergency",
-        submit: ({ text }) => void this.#raiseEmergency(text),
+        submit: ({ text }) => this.#raiseEmergency(text),
       });
     });
+    // `onChange` may need what its module has not yet constructed.
+    if (this.#presses.length > 0) queueMicrotask(() => void this.#sendPresses());
   }
 
-  /**
-   * Repeats the request until the node has the emergency. A text that it refuses is left out, and offered again.
-   * @param {string} text
-   */
-  async #raiseEmergency(text) {
+  /** @param {string} text */
+  #raiseEmergency(text) {
+    const requestId = createRequestId();
+    this.#setPresses([...this.#presses, { requestId, text }]);
+    // An earlier press may be waiting for the node's disk. The repeat in its turn reports the outcome.
+    if (this.failure === "") postJson("emergencies", { text }, requestId).catch(console.warn);
+    void this.#sendPresses();
+  }
+
+  /** @param {Press[]} presses */
+  #setPresses(presses) {
+    this.#presses = presses;
+    storeValue("sessionStorage", STORAGE_KEY, JSON.stringify(presses));
+  }
+
+  /** Repeats each request until the node has signed it. A text that it refuses is left out, and offered again. */
+  async #sendPresses() {
     if (this.failure !== null) return;
-    const earlierIds = this.openIds;
-    for (this.failure = ""; this.openIds.every((id) => earlierIds.includes(id));) {
+    this.failure = "";
+    while (this.#presses.length > 0) {
       this.#onChange();
-      try {
-        await postJson("emergencies", { text });
-        break;
-      } catch (error) {
+      const { requestId, text } = this.#presses[0];
+      const error = await postJson("emergencies", { text }, requestId).then(
+        () => null,
+        (/** @type {unknown} */ error) => error,
+      );
+      const refusal = error instanceof ApiError ? error : null;
+      if (error === null || refusal?.isSigned) {
+        this.failure = "";
+        this.#setPresses(this.#presses.slice(1));
+      } else if (text && (refusal?.status === 422 || refusal?.status === 413 || refusal?.status === 400)) {
+        offerText(text, refusal.message);
+        this.#setPresses([{ requestId, text: "" }, ...this.#presses.slice(1)]);
+      } else {
         this.failure = describeFailure(error);
-        if (error instanceof ApiError && error.status === 422 && text) {
-          offerText(text, error.message);
-          text = "";
-          continue;
-        }
+        this.#onChange();
+        await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
       }
-      this.#onChange();
-      await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
     }
     this.failure = null;
     this.#onChange();
@@ -86,6 +108,6 @@ function offerText(text, cause) {
     note: `The node refused the text: ${cause}.`,
     fields: [{ name: "text", label: "What is wrong", value: text, isRequired: true }],
     confirmLabel: "Add text",
-    submit: ({ text }) => postJson("emergencies", { text }),
+    submit: ({ text }, post) => post("emergencies", { text }),
   });
 }

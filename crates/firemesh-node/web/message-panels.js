@@ -12,6 +12,7 @@ import { getElement, setText, setTone } from "./dom.js";
 import { EmergencyButton } from "./emergency-button.js";
 import { describeSignature, formatSigner } from "./format.js";
 import { MessageRows } from "./message-rows.js";
+import { listNoticeRows } from "./notices.js";
 import { playSignal } from "./signal.js";
 
 /** @import { Emergency, Messages, Order, Signature, TextMessage } from "./api.js" */
@@ -23,7 +24,10 @@ import { playSignal } from "./signal.js";
 const MAX_SIGNER_COUNT = 3;
 
 export class MessagePanels {
-  #urgentRows = new MessageRows(getElement("urgent"));
+  /** Each has a part of the bar, so that neither can push the other out of view. */
+  #urgentLists = ["urgent-emergencies", "urgent-others"]
+    .map(getElement)
+    .map((element) => ({ element, rows: new MessageRows(element) }));
   #allRows = new MessageRows(getElement("message-list"));
   /** @type {string[]} */
   #urgentIds = [];
@@ -31,6 +35,7 @@ export class MessagePanels {
   #units = [];
   #emergencyButton;
   #onSelect;
+  #onChange;
 
   /**
    * @param {(unitIds: number[]) => void} onSelect
@@ -38,6 +43,7 @@ export class MessagePanels {
    */
   constructor(onSelect, onChange) {
     this.#onSelect = onSelect;
+    this.#onChange = onChange;
     this.#emergencyButton = new EmergencyButton(onChange);
     getElement("new-text").addEventListener("click", openText);
     getElement("new-order").addEventListener("click", () => openOrder(this.#units));
@@ -50,43 +56,38 @@ export class MessagePanels {
    */
   update(snapshot, units) {
     const view = snapshot && { messages: snapshot.messages, units, time: snapshot.picture.time };
-    const urgentRows = [...describeUnsentEmergency(this.#emergencyButton.failure)];
+    const emergencyRows = describeUnsentEmergency(this.#emergencyButton.failure);
+    const otherRows = [];
     if (view) {
-      urgentRows.push(...this.#listUrgentRows(view));
+      emergencyRows.push(...this.#listEmergencyRows(view));
+      otherRows.push(...listUnansweredRows(view), ...listNoticeRows(snapshot, units, this.#onChange));
       this.#showTab(view);
     }
-    if (urgentRows.some(({ id }) => !this.#urgentIds.includes(id))) {
-      playSignal();
-      getElement("urgent").scrollTop = 0;
-    }
+    const urgentRows = [...emergencyRows, ...otherRows];
+    const isNew = (/** @type {MessageRow} */ { id }) => !this.#urgentIds.includes(id);
+    if (urgentRows.some(isNew)) playSignal();
+    [emergencyRows, otherRows].forEach((messages, index) => {
+      const { element, rows } = this.#urgentLists[index];
+      if (messages.some(isNew)) element.scrollTop = 0;
+      rows.update(messages);
+    });
     this.#urgentIds = urgentRows.map(({ id }) => id);
-    this.#urgentRows.update(urgentRows);
     const count = getElement("urgent-count");
     setText(count, urgentRows.length > 1 ? `${urgentRows.length} urgent messages` : "");
     if (urgentRows.length > 0) document.title = `${urgentRows[0].title} · firemesh`;
   }
 
-  /**
-   * An order comes first, because it ends once it is acknowledged, and open emergencies stay.
-   * @param {View} view
-   */
-  #listUrgentRows(view) {
-    const { emergencies, orders, own_id } = view.messages;
+  /** @param {View} view */
+  #listEmergencyRows(view) {
+    const { emergencies, own_id } = view.messages;
     const open = emergencies.filter((emergency) => !emergency.cancelled_by);
     const own = open.filter(({ signed_by }) => signed_by.unit_id === own_id);
-    this.#emergencyButton.openIds = own.map(({ id }) => id);
     const others = open.filter((emergency) => !own.includes(emergency));
     const describe = (/** @type {Emergency} */ emergency) => describeEmergency(emergency, view, this.#onSelect);
-    const newestOwnOrder = orders.find((order) => listAddressees(order).includes(own_id));
-    const isUrgent = (/** @type {Order} */ order) =>
-      isOrderUnanswered(order, own_id) ||
-      (order === newestOwnOrder && (isSuccessorMissing(order, orders) || !!order.disputed_by));
     return [
-      ...orders.filter(isUrgent).map((order) => describeOrder(order, view, false)),
       ...own.map(describe),
       ...others.filter(({ acknowledged_by }) => !hasSigner(acknowledged_by, own_id)).map(describe),
       ...others.filter(({ acknowledged_by }) => hasSigner(acknowledged_by, own_id)).map(describe),
-      ...listUnansweredTexts(view.messages).map((text) => describeText(text, view)),
     ];
   }
 
@@ -114,6 +115,19 @@ export class MessagePanels {
   }
 }
 
+/** @param {View} view */
+function listUnansweredRows(view) {
+  const { orders, own_id } = view.messages;
+  const newestOwnOrder = orders.find((order) => listAddressees(order).includes(own_id));
+  const isUrgent = (/** @type {Order} */ order) =>
+    isOrderUnanswered(order, own_id) ||
+    (order === newestOwnOrder && (isSuccessorMissing(order, orders) || !!order.disputed_by));
+  return [
+    ...orders.filter(isUrgent).map((order) => describeOrder(order, view, false)),
+    ...listUnansweredTexts(view.messages).map((text) => describeText(text, view)),
+  ];
+}
+
 /** @type {(signatures: Signature[], unitId: number) => boolean} */
 function hasSigner(signatures, unitId) {
   return signatures.some(({ unit_id }) => unit_id === unitId);
@@ -139,11 +153,23 @@ function isSuccessorMissing({ superseded_by }, orders) {
   return superseded_by !== null && orders.every(({ id }) => id !== superseded_by);
 }
 
+/**
+ * Two command nodes can each replace one order before either learns of the other.
+ * @type {(order: Order, orders: Order[]) => boolean}
+ */
+function hasRivalOrder({ id, supersedes, superseded_by }, orders) {
+  return (
+    !!supersedes &&
+    !superseded_by &&
+    orders.some((other) => other.id !== id && other.supersedes === supersedes && !other.superseded_by)
+  );
+}
+
 /** @type {(failure: string | null) => MessageRow[]} */
 function describeUnsentEmergency(failure) {
   if (failure === null) return [];
   const title = failure ? "Your emergency is NOT SENT" : "Sending your emergency";
-  const text = failure && "Call for help by voice. This page keeps trying while it is open.";
+  const text = "Call for help by voice. This page keeps trying while it is open.";
   return [{ id: "unsent", title, text, state: failure, tone: "danger", buttons: [] }];
 }
 
@@ -186,7 +212,9 @@ function describeOrder(order, { messages, units, time }, hasTally) {
   const kind = superseded_by ? "Replaced order" : order.supersedes ? "Changed order" : "Order";
   const title = `${kind} from ${describeSignature(order.signed_by, time)}`;
   const dispute = order.disputed_by && `May no longer apply, says ${formatSigner(order.disputed_by)}. Ask command.`;
-  const row = { id, title: dispute ? `${dispute} ${title}` : title, text };
+  const conflict = hasRivalOrder(order, messages.orders) && "Another order replaces the same one. Ask command.";
+  const row = { id, title: [dispute, conflict, title].filter(Boolean).join(" "), text, isVoid: !!superseded_by };
+  const voidState = superseded_by ? "It no longer applies." : "";
   /** @type {MessageRow["buttons"]} */
   const buttons = isUnanswered ? [["Acknowledge", () => acknowledgeMessage(id)]] : [];
   if (isSuccessorMissing(order, messages.orders)) {
@@ -194,15 +222,15 @@ function describeOrder(order, { messages, units, time }, hasTally) {
     return { ...row, state, tone: "caution", buttons };
   }
   if (!hasTally) {
-    const state = acknowledged.includes(messages.own_id) ? "You have acknowledged it." : "";
-    return { ...row, state, tone: (isUnanswered || !!dispute) && "caution", buttons };
+    const state = voidState || (acknowledged.includes(messages.own_id) ? "You have acknowledged it." : "");
+    return { ...row, state, tone: (isUnanswered || !!dispute || !!conflict) && "caution", buttons };
   }
   if (!superseded_by) buttons.push(["Replace", () => openReplacement(order)]);
   const groups = Object.entries({ "Not received": not_received, Received: received, Acknowledged: acknowledged });
   const listNames = (/** @type {number[]} */ ids) => ids.map((id) => units.get(id)?.label ?? `id ${id}`).join(", ");
   return {
     ...row,
-    state: groups.map(([name, ids]) => `${name}\u00a0${ids.length}`).join(" · "),
+    state: `${voidState} ${groups.map(([name, ids]) => `${name}\u00a0${ids.length}`).join(" · ")}`.trim(),
     details: groups.flatMap(([name, ids]) => (ids.length > 0 ? `${name}: ${listNames(ids)}` : [])).join("\n"),
     tone: !superseded_by && not_received.length + received.length > 0 && "caution",
     buttons,

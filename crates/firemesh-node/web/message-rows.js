@@ -13,6 +13,7 @@ import { createElement, keepClicksOnPressedButtons, setChildren, setText, setTon
  * @property {string} state
  * @property {string} [details] Shown on request.
  * @property {Tone | false} [tone]
+ * @property {boolean} [isVoid] Its text no longer applies.
  * @property {[label: string, run: () => unknown][]} buttons
  */
 
@@ -48,7 +49,7 @@ export class MessageRows {
   }
 
   /** @param {MessageRow} message */
-  #showRow({ id, title, text, state, details = "", tone, buttons }) {
+  #showRow({ id, title, text, state, details = "", tone, isVoid = false, buttons }) {
     const row = this.#rows.get(id) ?? createRow();
     const [body, buttonRow] = row.children;
     const [titleElement, textElement, stateElement, detailsElement, errorElement] = body.children;
@@ -58,6 +59,9 @@ export class MessageRows {
     setText(detailsElement.children[1], details);
     detailsElement.toggleAttribute("hidden", !details);
     setTone(row, tone);
+    row.classList.toggle("void", isVoid);
+    // The button is gone once its request has taken effect after all.
+    if (buttons.every(([label]) => label !== row.dataset.failedLabel)) setText(errorElement, "");
     const buttonElements = buttons.map(([label, run]) => {
       const button =
         [...buttonRow.querySelectorAll("button")].find((button) => button.textContent === label) ??
@@ -68,6 +72,7 @@ export class MessageRows {
           await run();
           setText(errorElement, "");
         } catch (error) {
+          row.dataset.failedLabel = label;
           setText(errorElement, describeFailure(error));
         }
       };

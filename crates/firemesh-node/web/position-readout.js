@@ -40,7 +40,7 @@ export class PositionReadout {
   }
 
   /** @param {Unit} unit */
-  update({ fix, ageMs }) {
+  update({ fix, ageMs, isFresh }) {
     getElement("readout").hidden = !fix;
     if (!fix) return;
     this.#reading ??= { fix, ageMs, getElapsedMs: startStopwatch(), usng: null, isRequestPending: false };
@@ -55,8 +55,10 @@ export class PositionReadout {
     const { distanceM } = computeOffset(reading.fix, fix);
     const hasMoved = distanceM > MOVED_DISTANCE_M;
     const movement = hasMoved ? ` The unit is now ${formatDistance(distanceM)} from there.` : "";
-    setText(getElement("readout-note"), `Held at ${formatClockTime(reading.fix.fix_time)}, ${age}.${movement}`);
-    setTone(getElement("readout-note"), hasMoved && "caution");
+    const isOld = hasMoved || !isFresh;
+    const note = `${isOld ? "Old position. " : ""}Held at ${formatClockTime(reading.fix.fix_time)}, ${age}.${movement}`;
+    setText(getElement("readout-note"), note);
+    setTone(getElement("readout"), isOld && "caution");
   }
 
   /** @param {Reading} reading */

@@ -91,8 +91,10 @@ export class Viewport {
   keepInView(points) {
     const pixels = points.map((point) => this.toScreen(point));
     const bottom = this.height - this.coveredBottomHeight;
+    const marginPx = getMarginPx(bottom - this.coveredHeight);
     const isInView = (/** @type {Point} */ { x, y }) =>
-      Math.min(x - this.coveredWidth, y - this.coveredHeight, this.width - x, bottom - y) >= FIT_MARGIN_PX - 1;
+      Math.min(x - this.coveredWidth, y - this.coveredHeight, this.width - x, bottom - y) >=
+      Math.min(marginPx, getMarginPx(this.width - this.coveredWidth)) - 1;
     if (pixels.every(isInView)) return;
     if (points.length > 1) return this.fitPoints(points);
     this.transform(pixels[0], { x: (this.coveredWidth + this.width) / 2, y: (this.coveredHeight + bottom) / 2 }, 1);
@@ -110,7 +112,7 @@ export class Viewport {
     const [width, height] = [
       this.width - this.coveredWidth,
       this.height - this.coveredHeight - this.coveredBottomHeight,
-    ].map((size) => Math.max(size - 2 * FIT_MARGIN_PX, 1));
+    ].map((size) => Math.max(size - 2 * getMarginPx(size), 1));
     this.worldSizePx = clamp(
       Math.min(width / (east - west), height / (south - north)),
       MIN_WORLD_SIZE_PX,
@@ -121,6 +123,14 @@ export class Viewport {
       y: (north + south + (this.coveredBottomHeight - this.coveredHeight) / this.worldSizePx) / 2,
     };
   }
+}
+
+/**
+ * A small map keeps half of its size for the points.
+ * @param {number} sizePx
+ */
+function getMarginPx(sizePx) {
+  return Math.min(FIT_MARGIN_PX, sizePx / 4);
 }
 
 /** @type {(value: number, minimum: number, maximum: number) => number} */

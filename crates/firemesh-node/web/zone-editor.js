@@ -1,7 +1,7 @@
 // Draws a new zone by taps on the map, and has the node sign it.
 
 import { openAction } from "./action-dialog.js";
-import { postJson } from "./api.js";
+import { ApiError } from "./api.js";
 import { getElement, setText } from "./dom.js";
 import { toPosition, wrapDistance } from "./viewport.js";
 import { ZONE_KINDS } from "./zone-layer.js";
@@ -26,14 +26,26 @@ function createLifetimeField(kind) {
   return { name: "lifetime", label: "Expires in", choices: LIFETIMES, value: kind === "drop_zone" ? "3600" : "86400" };
 }
 
+/**
+ * Words a refusal for the dialog's user, who knows no field of the request.
+ * @type {(post: (path: string, body: object) => Promise<unknown>, zone: object) => Promise<unknown>}
+ */
+function postZone(post, zone) {
+  return post("zones", { zones: [zone] }).catch((error) => {
+    if (error instanceof ApiError)
+      error.message = error.message.replace("zones[0]: ", "").replace("radius_m", "the radius in metres");
+    throw error;
+  });
+}
+
 /** @param {Zone} zone */
 export function openRenewal({ id, geometry, properties: { kind, name, label, radius_m } }) {
   openAction({
     title: `Renew ${label}`,
     fields: [createLifetimeField(kind)],
     confirmLabel: "Renew",
-    submit: ({ lifetime }) =>
-      postJson("zones", { zones: [{ kind, name, geometry, radius_m, lifetime_s: Number(lifetime), replaces: id }] }),
+    submit: ({ lifetime }, post) =>
+      postZone(post, { kind, name, geometry, radius_m, lifetime_s: Number(lifetime), replaces: id }),
   });
 }
 
@@ -104,9 +116,9 @@ export class ZoneEditor {
         createLifetimeField(kind),
       ],
       confirmLabel: "Mark",
-      submit: async ({ name, radius, lifetime }) => {
+      submit: async ({ name, radius, lifetime }, post) => {
         const zone = { kind, name, geometry, radius_m: Number(radius ?? 0), lifetime_s: Number(lifetime) };
-        await postJson("zones", { zones: [zone] });
+        await postZone(post, zone);
         this.setKind(null);
       },
     });

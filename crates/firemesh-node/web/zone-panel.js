@@ -1,7 +1,6 @@
 // The list of zones, and what they add to a crew's card.
 
 import { openAction } from "./action-dialog.js";
-import { postJson } from "./api.js";
 import { getElement, setText } from "./dom.js";
 import { describeSignature, formatAge, formatBearing, formatDistance } from "./format.js";
 import { MessageRows } from "./message-rows.js";
@@ -61,9 +60,10 @@ export class ZonePanel {
         KIND_ORDER.indexOf(first.properties.kind) - KIND_ORDER.indexOf(second.properties.kind) ||
         (first.properties.label + first.id).localeCompare(second.properties.label + second.id),
     );
-    const isReplaced = (/** @type {Zone} */ { properties: { label } }) =>
-      sorted.some(({ properties }) => properties.label === label);
-    const withdrawn = zones.withdrawn.filter((zone) => !isReplaced(zone));
+    // A named zone that was moved is listed once.
+    const isMoved = (/** @type {Zone} */ { properties: { name, label } }) =>
+      name !== "" && sorted.some(({ properties }) => properties.label === label);
+    const withdrawn = listEndedZones(zones).filter((zone) => !isMoved(zone));
     this.#rows.update([...sorted, ...withdrawn].map((zone) => this.#describeZone(zone, snapshot)));
   }
 
@@ -89,6 +89,27 @@ export class ZonePanel {
       buttons,
     };
   }
+}
+
+/**
+ * A renewal has the same key, also under another id.
+ * @param {Zone} zone
+ */
+export function getZoneKey({ geometry, properties: { label, radius_m } }) {
+  return JSON.stringify([label, radius_m, geometry.coordinates]);
+}
+
+/**
+ * Returns the withdrawn zones without those that a renewal has replaced.
+ * @param {Zones} zones
+ */
+export function listEndedZones({ features, withdrawn }) {
+  if (withdrawn.length === 0) return [];
+  const getTime = (/** @type {Zone} */ { properties }) => properties.withdrawn_by?.time ?? "";
+  const sorted = [...withdrawn].sort((first, second) => getTime(first).localeCompare(getTime(second)));
+  const latestZones = new Map(sorted.map((zone) => [getZoneKey(zone), zone]));
+  for (const zone of features) latestZones.delete(getZoneKey(zone));
+  return [...latestZones.values()].reverse();
 }
 
 /**
@@ -120,6 +141,6 @@ function openWithdrawal({ id, properties }) {
     title: `Withdraw ${properties.label}?`,
     note: "It ends at every node, with its alerts.",
     confirmLabel: "Withdraw",
-    submit: () => postJson(`zones/${id}/withdrawal`, {}),
+    submit: (_, post) => post(`zones/${id}/withdrawal`, {}),
   });
 }

@@ -184,6 +184,9 @@ impl Alert {
             unit_ids.push(other_unit);
             id = format!("{id}-{other_unit}");
         }
+        if let Some(zone) = alert.cause.get_zone() {
+            id = format!("{id}-{zone}");
+        }
         let mut adsb_aircraft = None;
         if let Cause::ReportedAircraftConflict {
             address, reporter, ..

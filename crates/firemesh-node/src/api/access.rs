@@ -31,6 +31,7 @@ pub(super) async fn authorize_request(
         check_token(request.headers(), token)?;
     }
     connection.mark_authorized();
+    let _guard = (!request.method().is_safe()).then(|| connection.protect_request());
     Ok(next.run(request).await)
 }
 

@@ -51,6 +51,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed!("message-panels.js", SCRIPT_TYPE),
     embed!("message-rows.js", SCRIPT_TYPE),
     embed!("model.js", SCRIPT_TYPE),
+    embed!("notices.js", SCRIPT_TYPE),
     embed!("position-readout.js", SCRIPT_TYPE),
     embed!("proof-panel.js", SCRIPT_TYPE),
     embed!("renderer.js", SCRIPT_TYPE),

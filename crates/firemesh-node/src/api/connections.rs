@@ -34,8 +34,19 @@ struct Queues {
 struct Entry {
     id: u64,
     is_stream: bool,
+    /// Its client waits to learn the outcome of a POST.
+    has_pending_post: bool,
     /// Dropping it closes the connection.
     close_sender: oneshot::Sender<()>,
+}
+
+/// While it exists, its connection is the last that a full queue closes.
+pub(super) struct RequestGuard<'a>(&'a Connection);
+
+impl Drop for RequestGuard<'_> {
+    fn drop(&mut self) {
+        self.0.update_entry(|entry| entry.has_pending_post = false);
+    }
 }
 
 impl ConnectionTable {
@@ -48,6 +59,7 @@ impl ConnectionTable {
         let entry = Entry {
             id,
             is_stream: false,
+            has_pending_post: false,
             close_sender,
         };
         push_entry(&mut queues.anonymous, entry, MAX_ANONYMOUS_COUNT);
@@ -70,9 +82,18 @@ impl Connection {
     }
 
     pub fn mark_stream(&self) {
+        self.update_entry(|entry| entry.is_stream = true);
+    }
+
+    pub fn protect_request(&self) -> RequestGuard<'_> {
+        self.update_entry(|entry| entry.has_pending_post = true);
+        RequestGuard(self)
+    }
+
+    fn update_entry(&self, update: impl FnOnce(&mut Entry)) {
         let mut queues = self.table.0.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(entry) = (queues.authorized.iter_mut()).find(|entry| entry.id == self.id) {
-            entry.is_stream = true;
+            update(entry);
         }
     }
 }
@@ -81,9 +102,12 @@ fn push_entry(queue: &mut VecDeque<Entry>, entry: Entry, max_count: usize) {
     queue.retain(|entry| !entry.close_sender.is_closed());
     if queue.len() == max_count {
         let stream_count = queue.iter().filter(|entry| entry.is_stream).count();
-        let can_close =
-            |entry: &Entry| !entry.is_stream || stream_count > MAX_PROTECTED_STREAM_COUNT;
-        queue.remove(queue.iter().position(can_close).unwrap_or(0));
+        let get_rank = |index: &usize| {
+            let entry = &queue[*index];
+            let is_protected_stream = entry.is_stream && stream_count <= MAX_PROTECTED_STREAM_COUNT;
+            (entry.has_pending_post, is_protected_stream)
+        };
+        queue.remove((0..max_count).min_by_key(get_rank).unwrap_or(0));
     }
     queue.push_back(entry);
 }

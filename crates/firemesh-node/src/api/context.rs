@@ -6,7 +6,6 @@ use std::sync::mpsc::{self, SyncSender, TryRecvError};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use firemesh_types::MAX_UNIT_COUNT;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -15,13 +14,14 @@ use super::disk_reader::DiskReader;
 use super::document::{Document, DocumentCache, DocumentReader};
 use super::error::ApiError;
 use super::fleet::FleetCache;
+use super::idempotency::RequestLog;
 use super::messages::Messages;
 use super::snapshot::Snapshot;
 use super::{ApiConfig, Picture, Status, geojson, read_token_file};
 use crate::alerts::{Alert, AlertEvaluator};
 use crate::handle::{Command, NodeHandle};
 
-const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 const REPLY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) struct Context {
@@ -36,6 +36,7 @@ pub(super) struct Context {
     /// Likewise for the exported record file.
     pub export_limit: Arc<Semaphore>,
     pub fleet: FleetCache,
+    pub requests: RequestLog,
     pub stale_after_ms: u32,
     pictures: DocumentCache,
     geojson_pictures: DocumentCache,
@@ -67,6 +68,7 @@ impl Context {
             upload_limit: Semaphore::new(1),
             export_limit: Arc::new(Semaphore::new(1)),
             fleet: FleetCache::default(),
+            requests: RequestLog::default(),
             stale_after_ms: config.stale_after_ms,
             pictures: DocumentCache::default(),
             geojson_pictures: DocumentCache::default(),
@@ -118,37 +120,36 @@ impl Context {
         Status::build(&self.node, &self.alerts, self.stale_after_ms)
     }
 
-    /// Polls for the reply, because a blocking receive would stall every other client.
     pub async fn request_reply<T>(
+        &self,
+        make_command: impl FnOnce(SyncSender<T>) -> Command,
+    ) -> Result<T, ApiError> {
+        (timeout(REPLY_TIMEOUT, self.wait_for_reply(make_command)).await)
+            .unwrap_or_else(|_| Err(create_timeout_error()))
+    }
+
+    /// Polls for the reply, because a blocking receive would stall every other client.
+    pub async fn wait_for_reply<T>(
         &self,
         make_command: impl FnOnce(SyncSender<T>) -> Command,
     ) -> Result<T, ApiError> {
         let (sender, receiver) = mpsc::sync_channel(1);
         self.node.send_command(make_command(sender));
-        let receive_reply = async move {
-            loop {
-                match receiver.try_recv() {
-                    Err(TryRecvError::Empty) => sleep(REPLY_POLL_INTERVAL).await,
-                    result => return result.ok(),
-                }
+        loop {
+            match receiver.try_recv() {
+                Err(TryRecvError::Empty) => sleep(REPLY_POLL_INTERVAL).await,
+                result => return result.map_err(|_| create_timeout_error()),
             }
-        };
-        let reply = timeout(REPLY_TIMEOUT, receive_reply)
-            .await
-            .unwrap_or_default();
-        reply.ok_or_else(|| {
-            ApiError(
-                StatusCode::SERVICE_UNAVAILABLE,
-                "the protocol thread did not answer".to_owned(),
-            )
-        })
+        }
     }
 }
 
-/// Packs the kind and the one or two units.
+pub(super) fn create_timeout_error() -> ApiError {
+    let message = "the protocol thread did not answer";
+    ApiError(StatusCode::SERVICE_UNAVAILABLE, message.to_owned())
+}
+
+/// One unit can have several alerts of a kind, which only their ids tell apart.
 fn get_alert_key(alert: &Alert) -> u32 {
-    let ends = [alert.unit_ids.first(), alert.unit_ids.last()];
-    (ends.into_iter().flatten()).fold(alert.kind as u32, |key, unit| {
-        key * MAX_UNIT_COUNT as u32 + u32::from(unit.0)
-    })
+    xxhash_rust::xxh3::xxh3_64_with_seed(alert.id.as_bytes(), alert.kind as u64) as u32
 }

@@ -9,7 +9,17 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ErrorBody {
     pub error: String,
+    /// The node has signed the request's messages and spreads them, but they are not on its disk.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_signed: bool,
 }
+
+/// Of an [`ApiError`] whose messages are signed. The client gets 503 and `is_signed`.
+pub(super) const UNSAVED_STATUS: StatusCode = StatusCode::INSUFFICIENT_STORAGE;
+
+/// An extension of a response with `is_signed`.
+#[derive(Clone)]
+pub(super) struct SignedMarker;
 
 #[derive(Debug)]
 pub(super) struct ApiError(pub StatusCode, pub String);
@@ -17,7 +27,12 @@ pub(super) struct ApiError(pub StatusCode, pub String);
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let Self(status, error) = self;
-        let mut response = (status, Json(ErrorBody { error })).into_response();
+        let is_signed = status == UNSAVED_STATUS;
+        let mut response = (status, Json(ErrorBody { error, is_signed })).into_response();
+        if is_signed {
+            *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+            response.extensions_mut().insert(SignedMarker);
+        }
         if status == StatusCode::UNAUTHORIZED {
             let challenge = HeaderValue::from_static("Bearer");
             response

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::context::Context;
-use super::error::ApiError;
+use super::error::{ApiError, UNSAVED_STATUS};
 use super::snapshot::Snapshot;
 use crate::handle::Command;
 
@@ -122,7 +122,8 @@ impl From<MessageRefusal> for ApiError {
             TooFrequent { .. } | UnreceivedTexts(_) | TooManyOrders(..) | TooManyZones(_) => {
                 StatusCode::TOO_MANY_REQUESTS
             }
-            NoTime | DisputedTime | NotSaved(_) | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            NotSaved(_) => UNSAVED_STATUS,
+            NoTime | DisputedTime | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self(status, refusal.to_string())
     }
@@ -349,7 +350,7 @@ pub(super) async fn send_messages(context: &Context, bodies: Vec<MessageBody>) -
     if bodies.is_empty() {
         return Err(MessageRefusal::Empty("the list of units").into());
     }
-    let ids = (context.request_reply(|reply| Command::SendMessages { bodies, reply })).await??;
+    let ids = (context.wait_for_reply(|reply| Command::SendMessages { bodies, reply })).await??;
     let ids = ids.iter().map(MessageId::to_string).collect();
     Ok(Json(MessageIds { ids }))
 }

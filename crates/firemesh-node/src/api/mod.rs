@@ -13,6 +13,7 @@ mod error;
 mod events;
 pub mod fleet;
 mod geojson;
+mod idempotency;
 mod message_requests;
 pub mod messages;
 mod metrics;

@@ -12,8 +12,8 @@ use axum::{Json, Router, middleware};
 use super::context::Context;
 use super::error::ApiError;
 use super::{
-    access, adsb, assets, events, fleet, geojson, message_requests, metrics, proof, records, track,
-    usng, zones,
+    access, adsb, assets, events, fleet, geojson, idempotency, message_requests, metrics, proof,
+    records, track, usng, zones,
 };
 use crate::clock::read_monotonic_clock;
 use crate::handle::Command;
@@ -25,6 +25,10 @@ pub(super) const JSON_CONTENT_TYPE: &str = "application/json";
 type SharedContext = State<Arc<Context>>;
 
 pub(super) fn build_router(context: Arc<Context>) -> Router {
+    let message_router =
+        (message_requests::build_router().merge(zones::build_router())).route_layer(
+            middleware::from_fn_with_state(context.clone(), idempotency::deduplicate_request),
+        );
     Router::new()
         .route("/v1/picture", get(get_picture))
         .route("/v1/picture.geojson", get(get_picture_geojson))
@@ -33,8 +37,7 @@ pub(super) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/fleet", get(fleet::get_fleet))
         .route("/v1/alerts", get(get_alerts))
         .route("/v1/messages", get(get_messages))
-        .merge(message_requests::build_router())
-        .merge(zones::build_router())
+        .merge(message_router)
         .route("/v1/adsb", get(adsb::get_aircraft))
         .route("/v1/perimeter", get(get_perimeter))
         .route("/v1/events", get(events::stream_events))

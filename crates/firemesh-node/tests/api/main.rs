@@ -6,6 +6,7 @@ mod ages;
 mod fleet;
 mod incident;
 mod refusals;
+mod repeats;
 mod responses;
 mod stalls;
 

@@ -137,7 +137,7 @@ test("a text that is too long delays no emergency", async () => {
 test("command orders a division and sees who has answered, and the crew writes back", async () => {
   await command.getByRole("tab", { name: "Messages" }).click();
   await command.click("#new-order");
-  await command.locator("#action select").selectOption("Division A");
+  await command.locator("#action select").selectOption("Division A (whole division)");
   await command.locator("#action input").fill("x".repeat(201));
   await command.click("#action-confirm");
   await waitForText(command, "#action-error", "200");

@@ -79,6 +79,8 @@ test("a crew marks a spot fire on a phone, and can withdraw nothing else", async
   await saveScreenshot(crew, "zones-phone-editor");
   await finishDrawing(crew, { Name: "below the road" });
   await waitForText(command, "#zone-list li", /Spot fire below the road.*Expires in 24\.0 h\. From Engine 7/);
+  await pressRowButton(command, '#urgent li:has-text("Spot fire below the road, from Engine 7")', "Dismiss");
+  await command.locator("#urgent li").waitFor({ state: "detached" });
   await waitForText(crew, "#zone-list li", "Spot fire");
   assert.equal(await crew.locator("#zone-list").getByRole("button", { name: "Withdraw" }).count(), 1);
   for (const tab of await crew.getByRole("tab").all()) assert.ok(await isInView(tab));

@@ -91,7 +91,7 @@ impl NodeClient {
             return Ok(body);
         }
         match serde_json::from_slice(&body) {
-            Ok(ErrorBody { error }) => bail!("{api} answered {status}: {error}"),
+            Ok(ErrorBody { error, .. }) => bail!("{api} answered {status}: {error}"),
             Err(_) => bail!("{api} answered {status}"),
         }
     }
