@@ -429,9 +429,7 @@ fn stored_emergency_is_raised_again_if_those_of_a_lost_disk_displace_it() {
     for serial in 1..=EMERGENCY_QUOTA {
         node.merge(&fleet.cancel(CREW, &fleet.raise_emergency(CREW, serial)));
     }
-    node.run_author(&fleet, |store, signatory| {
-        author.repeat_displaced(store, signatory)
-    });
+    repeat_displaced(&fleet, &mut node, &mut author);
     let messages = author.take_signed_messages();
     assert!(
         matches!(&messages[..], [message] if message.body.is_alarming() && message.serial > EMERGENCY_QUOTA)
@@ -539,6 +537,14 @@ fn receive_orders(fleet: &Fleet, orders: &[SignedMessage]) -> (Node, MessageAuth
     poll_author(fleet, &mut node, &mut author);
     poll_author(fleet, &mut node, &mut author);
     (node, author)
+}
+
+fn repeat_displaced(fleet: &Fleet, node: &mut Node, author: &mut MessageAuthor) {
+    node.run_author(fleet, |store, signatory| {
+        author.repeat_displaced(store, signatory)
+    });
+    node.now = node.now + Duration::from_secs(1);
+    poll_author(fleet, node, author);
 }
 
 fn poll_author(fleet: &Fleet, node: &mut Node, author: &mut MessageAuthor) {

@@ -21,6 +21,8 @@ use super::store::{Entry, MessageContext, MessageStore, Origin};
 
 /// The issuer collects receipts for this long before it signs a tally.
 const TALLY_DELAY: Duration = Duration::from_secs(2);
+/// A displaced emergency waits for the rest of an answer, since its repeat must spare those too.
+const REPEAT_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Signatory<'a> {
@@ -48,6 +50,8 @@ pub struct MessageAuthor {
     rate_limiter: RateLimiter,
     /// What the user has said since the boot, and what no message from a lost disk may displace.
     fresh_messages: BTreeMap<MessageId, Message>,
+    /// The bodies of the displaced ones, each with when to sign it again.
+    displaced_emergencies: Vec<(Monotonic, MessageBody)>,
     /// True once the user has raised an emergency in this boot.
     has_raised_emergency: bool,
     signed_messages: Vec<Message>,
@@ -79,6 +83,7 @@ impl MessageAuthor {
             carrier: ReceiptCarrier::default(),
             rate_limiter: RateLimiter::default(),
             fresh_messages: BTreeMap::new(),
+            displaced_emergencies: Vec::new(),
             has_raised_emergency: false,
             signed_messages: Vec::new(),
             is_disabled: false,
@@ -129,8 +134,7 @@ impl MessageAuthor {
                 return Ok(vec![open.id]);
             }
             // The node may lack some that others hold, so that their quota is full before its own.
-            let open = (store.iter_emergencies(key))
-                .filter(|held| store.get_cancellation(held.id).is_none());
+            let open = store.iter_open_emergencies(key);
             (self.fresh_messages).extend(open.map(|held| (held.id, held.clone())));
             self.has_raised_emergency = true;
             batch = list_emergencies_to_repeat(store, context, key, body);
@@ -145,10 +149,7 @@ impl MessageAuthor {
             matches!(new.body, MessageBody::Emergency { .. }) || new.body.get_subject().is_some()
         });
         (self.fresh_messages).extend(fresh.map(|new| (new.id, new.clone())));
-        store
-            .take_displaced_ids()
-            .iter()
-            .for_each(|id| _ = self.fresh_messages.remove(id));
+        self.forget_displaced(store);
         Ok(ids.split_off(repeat_count))
     }
 
@@ -223,14 +224,42 @@ impl MessageAuthor {
                 && (self.has_raised_emergency
                     || !precedes_held_emergencies(store, signatory.context, &message))
             {
-                let _ = self.sign_and_add(store, signatory, &[message.body]);
+                match message.body {
+                    body @ MessageBody::Emergency { .. } => (self.displaced_emergencies)
+                        .push((signatory.context.now + REPEAT_DELAY, body)),
+                    body => _ = self.sign_and_add(store, signatory, &[body]),
+                }
             }
+        }
+    }
+
+    fn repeat_emergencies(&mut self, store: &mut MessageStore, signatory: Signatory) {
+        let (context, key) = (signatory.context, signatory.get_key());
+        let due = (self.displaced_emergencies).extract_if(.., |(due, _)| *due <= context.now);
+        for (_, body) in Vec::from_iter(due) {
+            if !store
+                .iter_open_emergencies(key)
+                .any(|open| open.body == body)
+            {
+                let mut batch = list_emergencies_to_repeat(store, context, key, &body);
+                batch.push(body);
+                let _ = self.sign_and_add(store, signatory, &batch);
+                self.forget_displaced(store);
+            }
+        }
+    }
+
+    /// Call it after signing, which displaces only what has ended or is repeated.
+    fn forget_displaced(&mut self, store: &mut MessageStore) {
+        for id in store.take_displaced_ids() {
+            self.fresh_messages.remove(&id);
         }
     }
 
     /// Signs the receipts and tallies that are due. Stores up to `durable_number` have succeeded.
     pub fn poll(&mut self, store: &mut MessageStore, signatory: Signatory, durable_number: u64) {
         let (own_unit, now) = (signatory.get_key().unit, signatory.context.now);
+        self.repeat_emergencies(store, signatory);
         while let Some(&(store_number, message)) = self.pending_receipts.first()
             && store_number <= durable_number
         {
@@ -265,6 +294,7 @@ impl MessageAuthor {
             .filter(|(store_number, _)| *store_number <= durable_number);
         (stored.map(|_| Monotonic::default()).into_iter())
             .chain(self.pending_tallies.values().map(|tally| tally.due))
+            .chain(self.displaced_emergencies.first().map(|(due, _)| *due))
             .chain(self.carrier.get_deadline())
             .min()
     }

@@ -339,6 +339,10 @@ impl MessageStore {
         (self.iter_group(key, Class::Emergency)).map(Entry::get_message)
     }
 
+    pub(super) fn iter_open_emergencies(&self, key: KeyId) -> impl Iterator<Item = &Message> {
+        (self.iter_emergencies(key)).filter(|held| self.get_cancellation(held.id).is_none())
+    }
+
     /// Returns an order under a trusted key that supersedes `order`.
     pub(super) fn find_successor(&self, order: MessageId) -> Option<MessageId> {
         let pairs = (self.successors).range((order, MessageId::MIN)..=(order, MessageId::MAX));

@@ -324,9 +324,7 @@ fn emergency_of_a_restored_disk_is_not_raised_again_when_later_ones_displace_it(
         (1..=EMERGENCY_QUOTA)
             .all(|serial| node.merge(&fleet.cancel(CREW, &raise_emergency(serial))))
     );
-    node.run_author(&fleet, |store, signatory| {
-        author.repeat_displaced(store, signatory)
-    });
+    repeat_displaced(&fleet, &mut node, &mut author);
     assert_eq!(author.take_signed_messages(), []);
 }
 
@@ -359,9 +357,7 @@ fn emergency_that_was_open_at_a_press_is_raised_again_if_those_of_a_lost_disk_di
     for serial in 1..EMERGENCY_QUOTA {
         node.merge(&fleet.cancel(CREW, &fleet.raise_emergency(CREW, serial)));
     }
-    node.run_author(&fleet, |store, signatory| {
-        author.repeat_displaced(store, signatory)
-    });
+    repeat_displaced(&fleet, &mut node, &mut author);
     assert_eq!(author.take_signed_messages().pop().unwrap().body, open);
 }
 

@@ -123,9 +123,6 @@ impl MessageStore {
 
     pub(super) fn is_free_emergency(&self, message: &Message) -> bool {
         matches!(message.body, MessageBody::Emergency { .. })
-            && (self.iter_emergencies(message.key))
-                .filter(|held| self.get_cancellation(held.id).is_none())
-                .count()
-                < FREE_EMERGENCY_COUNT
+            && self.iter_open_emergencies(message.key).count() < FREE_EMERGENCY_COUNT
     }
 }
