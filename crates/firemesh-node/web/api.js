@@ -131,6 +131,7 @@ import { loadValue, storeValue } from "./storage.js";
  * @property {{unit: number, epoch: number}[]} marked_keys
  * @property {{name: string, version: number, mapped_age_ms: number | null, signed_time: string | null} | null} perimeter
  * @property {string | null} perimeter_error
+ * @property {string} [api_restriction]
  */
 
 /** @typedef {{address: string, callsign: string | null}} AdsbName */

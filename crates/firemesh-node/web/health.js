@@ -60,6 +60,7 @@ export function showHealth({ status, getElapsedMs }, units, isConnected) {
       source ? `${source.name}: ${formatName(source.state).toLowerCase()}` : "None",
       source?.state !== "fix" && "caution",
     ],
+    ...(status.api_restriction ? [/** @type {Field} */ (["Access", status.api_restriction, "caution"])] : []),
     ...[...(source ? [source] : []), ...status.outputs]
       .filter((device) => device.problem)
       .map((device) => /** @type {Field} */ (["Device problem", `${device.name}: ${device.problem}`, "danger"])),

@@ -15,6 +15,7 @@ use super::document::{Document, DocumentCache, DocumentReader};
 use super::error::ApiError;
 use super::fleet::FleetCache;
 use super::idempotency::RequestLog;
+use super::local_account::describe_restriction;
 use super::messages::Messages;
 use super::snapshot::Snapshot;
 use super::{ApiConfig, Picture, Status, geojson, read_token_file};
@@ -117,7 +118,10 @@ impl Context {
     }
 
     pub fn build_status(&self) -> Status {
-        Status::build(&self.node, &self.alerts, self.stale_after_ms)
+        Status {
+            api_restriction: describe_restriction(self),
+            ..Status::build(&self.node, &self.alerts, self.stale_after_ms)
+        }
     }
 
     pub async fn request_reply<T>(

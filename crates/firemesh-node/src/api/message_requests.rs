@@ -25,6 +25,7 @@ use crate::handle::Command;
 /// Holds the id of every unit.
 const MAX_BODY_BYTES: usize = 64 * 1024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const EMERGENCY_PATH: &str = "/v1/emergencies";
 
 pub(super) type SharedContext = State<Arc<Context>>;
 pub(super) type Reply = Result<Json<MessageIds>, ApiError>;
@@ -131,7 +132,7 @@ impl From<MessageRefusal> for ApiError {
 
 pub(super) fn build_router() -> Router<Arc<Context>> {
     Router::new()
-        .route("/v1/emergencies", post(raise_emergency))
+        .route(EMERGENCY_PATH, post(raise_emergency))
         .route("/v1/emergencies/{id}/cancellation", post(cancel_emergency))
         .route(
             "/v1/messages/{id}/acknowledgement",

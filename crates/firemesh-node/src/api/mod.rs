@@ -14,6 +14,7 @@ mod events;
 pub mod fleet;
 mod geojson;
 mod idempotency;
+mod local_account;
 mod message_requests;
 pub mod messages;
 mod metrics;
@@ -63,7 +64,7 @@ pub(crate) fn bind(
     alerts: AlertEvaluator,
 ) -> anyhow::Result<Server> {
     let context = Arc::new(context::Context::new(config, node, alerts)?);
-    Server::bind(config.listen, routes::build_router(context))
+    Server::bind(config.listen, context)
 }
 
 /// Returns the name that the API's JSON gives a variant without fields, such as `no_fix`.

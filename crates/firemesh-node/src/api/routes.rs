@@ -12,8 +12,8 @@ use axum::{Json, Router, middleware};
 use super::context::Context;
 use super::error::ApiError;
 use super::{
-    access, adsb, assets, events, fleet, geojson, idempotency, message_requests, metrics, proof,
-    records, track, usng, zones,
+    access, adsb, assets, events, fleet, geojson, idempotency, local_account, message_requests,
+    metrics, proof, records, track, usng, zones,
 };
 use crate::clock::read_monotonic_clock;
 use crate::handle::Command;
@@ -25,10 +25,15 @@ pub(super) const JSON_CONTENT_TYPE: &str = "application/json";
 type SharedContext = State<Arc<Context>>;
 
 pub(super) fn build_router(context: Arc<Context>) -> Router {
-    let message_router =
-        (message_requests::build_router().merge(zones::build_router())).route_layer(
-            middleware::from_fn_with_state(context.clone(), idempotency::deduplicate_request),
-        );
+    let message_router = (message_requests::build_router().merge(zones::build_router()))
+        .route_layer(middleware::from_fn_with_state(
+            context.clone(),
+            idempotency::deduplicate_request,
+        ))
+        .route_layer(middleware::from_fn_with_state(
+            context.clone(),
+            local_account::refuse_other_accounts,
+        ));
     Router::new()
         .route("/v1/picture", get(get_picture))
         .route("/v1/picture.geojson", get(get_picture_geojson))

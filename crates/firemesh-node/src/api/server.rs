@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context as _;
@@ -18,9 +19,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
 use super::connections::{Connection, ConnectionTable};
+use super::context::Context;
+use super::local_account::{Endpoints, describe_restriction};
+use super::routes::build_router;
 use super::send_queue::SendQueue;
 use crate::essential_thread::spawn_essential_thread;
 use crate::tcp_listener::bind_tcp_listener;
+use crate::warning::print_message;
 
 /// Also ends an idle keep-alive connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,12 +38,12 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(crate) struct Server {
     listener: TcpListener,
     address: SocketAddr,
-    router: Router,
+    context: Arc<Context>,
     runtime: Runtime,
 }
 
 impl Server {
-    pub(super) fn bind(address: SocketAddr, router: Router) -> anyhow::Result<Self> {
+    pub(super) fn bind(address: SocketAddr, context: Arc<Context>) -> anyhow::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
@@ -49,7 +54,7 @@ impl Server {
         Ok(Self {
             address: listener.local_addr()?,
             listener,
-            router,
+            context,
             runtime,
         })
     }
@@ -59,7 +64,11 @@ impl Server {
     }
 
     pub fn start(self) -> anyhow::Result<()> {
-        let serve = move || (self.runtime).block_on(accept_connections(self.listener, self.router));
+        if let Some(restriction) = describe_restriction(&self.context) {
+            print_message(restriction);
+        }
+        let router = build_router(self.context);
+        let serve = move || (self.runtime).block_on(accept_connections(self.listener, router));
         spawn_essential_thread("api", serve)?;
         Ok(())
     }
@@ -68,7 +77,7 @@ impl Server {
 async fn accept_connections(listener: TcpListener, router: Router) {
     let connections = ConnectionTable::default();
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, client)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
@@ -76,7 +85,7 @@ async fn accept_connections(listener: TcpListener, router: Router) {
         let (connection, close_receiver) = connections.insert_connection();
         tokio::spawn(async move {
             // A failed connection concerns only its client.
-            let serve = pin!(serve_connection(stream, router, connection));
+            let serve = pin!(serve_connection(stream, client, router, connection));
             select(close_receiver, serve).await;
         });
         // Waiting requests are read first, so that a burst of connections cannot displace theirs.
@@ -86,12 +95,18 @@ async fn accept_connections(listener: TcpListener, router: Router) {
 
 async fn serve_connection(
     stream: TcpStream,
+    client: SocketAddr,
     router: Router,
     connection: Connection,
 ) -> anyhow::Result<()> {
     let router = TowerToHyperService::new(router);
     let send_queue = SendQueue::new(&stream)?;
+    let endpoints = Endpoints {
+        client,
+        server: stream.local_addr()?,
+    };
     let service = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(endpoints);
         request.extensions_mut().insert(connection.clone());
         request.extensions_mut().insert(send_queue.clone());
         router.call(request)

@@ -43,6 +43,9 @@ pub struct Status {
     /// Set once the node has refused a record that contradicts one that it holds.
     #[serde(default)]
     pub record_conflict: Option<String>,
+    /// Set while the node takes only an emergency from other accounts of its host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub api_restriction: Option<String>,
 }
 
 /// The MAVLink output, CoT on UDP, or a TAK Server.
@@ -134,6 +137,7 @@ impl Status {
             perimeter_error,
             record_conflict: node
                 .read_state(|state| state.refused_record.as_deref().map(describe_conflict)),
+            api_restriction: None,
             time: picture.time,
             time_source: picture.time_source,
         }

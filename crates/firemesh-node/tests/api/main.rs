@@ -1,6 +1,7 @@
 //! The API as its clients see it, over loopback.
 
 mod access;
+mod accounts;
 mod addressees;
 mod ages;
 mod fleet;

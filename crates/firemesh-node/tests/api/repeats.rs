@@ -105,3 +105,17 @@ fn waiting_post_outlasts_newer_connections() {
     reply.send(Ok(vec![MessageId::MAX])).unwrap();
     assert_response(request, "200", &MessageId::MAX.to_string());
 }
+
+#[test]
+#[should_panic(expected = "the restarted node signs the repeat")]
+fn repeat_after_a_restart_signs_nothing() {
+    for boot_count in 1..=2 {
+        let (server, commands) = start_server();
+        let request = post_emergency(&server, "a", "Burnover");
+        if let Ok(reply) = commands.recv_timeout(TIMEOUT) {
+            assert_eq!(boot_count, 1, "the restarted node signs the repeat");
+            reply.send(Ok(vec![MessageId::MAX])).unwrap();
+        }
+        assert_response(request, "200", &MessageId::MAX.to_string());
+    }
+}

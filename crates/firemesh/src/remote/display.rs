@@ -154,7 +154,11 @@ pub fn format_status(status: &Status) -> String {
         };
         Some((label, escape_controls(&format!("{}: {state}", output.name))))
     });
-    let problems = source_problem.into_iter().chain(output_problems);
+    let restriction = (status.api_restriction.clone()).map(|text| ("Access", text));
+    let problems = source_problem
+        .into_iter()
+        .chain(output_problems)
+        .chain(restriction);
     let lines = (rows
         .into_iter()
         .chain(protocol.second_radio.iter().map(format_second_radio))
