@@ -11,7 +11,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut reader = BaseStationReader::default();
     for line in bytes.split(|byte| *byte == b'\n') {
         now = now + Duration::from_secs(2);
-        if let Some(report) = reader.parse_line(now, line) {
+        if let Some(report) = reader.parse_line(now, 0, line) {
             table.add_report(now, report);
         }
         table.list_tracks(now);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use firemesh_interop::mavlink::{
     AutopilotMonitor, FlightMonitor, MavMessage, MavlinkDecoder, MavlinkReader, MessageReadError,
-    decode_adsb_vehicle, decode_estimate,
+    decode_adsb_vehicle, decode_estimate, read_message,
 };
 use firemesh_types::Monotonic;
 use mavlink::{MavHeader, MavlinkVersion, Message};
@@ -18,7 +18,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<TimedPayload>, &[u8])| {
     let (mut decoder, mut now) = (MavlinkDecoder::new(1), Monotonic::default());
     let mut reader = MavlinkReader::new(stream);
     loop {
-        match reader.read_any_message() {
+        match read_message(&mut reader) {
             Ok((header, message)) => drop(decoder.decode_message(now, header, &message)),
             Err(MessageReadError::Io(_)) => break,
             Err(_) => {}

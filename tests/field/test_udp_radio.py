@@ -175,7 +175,7 @@ def test_each_network_fault_is_named_and_the_radio_works_after_it(namespaces, fl
 
 def test_settings_that_cannot_work_are_named(namespaces, fleet):
     cases = [
-        ("listen = '192.0.2.10:7601'", "check listen"),
+        ("listen = '192.0.2.10:7602'", "check listen"),
         ("destinations = ['192.168.1.255:7601']", "not the broadcast address"),
         ("destinations = ['192.0.2.12:7601']", "only this node's own address"),
     ]
@@ -191,6 +191,21 @@ def test_settings_that_cannot_work_are_named(namespaces, fleet):
     nodes[0].wait_until_live("Alpha")
     for node, (_, text) in zip(nodes, cases, strict=True):
         wait_for_problem(node, text)
+
+
+@pytest.mark.parametrize("destination", ["239.255.70.77", "192.0.2.255"])
+def test_listen_on_the_own_address_receives_the_mesh(namespaces, fleet, destination):
+    alpha, bravo = (
+        fleet.start_node(
+            index,
+            fleet.start_serial_receiver(4),
+            f"listen = '192.0.2.1{index}:7601'\ndestinations = ['{destination}:7601']",
+            namespaces[index].split(),
+        )
+        for index in range(2)
+    )
+    wait_for_new_updates(alpha, bravo)
+    wait_for_problem(alpha, None)
 
 
 def test_only_interface_is_used_again_under_another_name(namespaces, fleet):

@@ -3,7 +3,7 @@
 use firemesh_types::{Fix, UnitKind, UnixMs};
 
 /// Above the velocity noise of a parked drone, and the speed of someone who carries it.
-const MIN_FLIGHT_SPEED_MPS: f64 = 3.0;
+pub(crate) const MIN_FLIGHT_SPEED_MPS: f64 = 3.0;
 
 /// The unit is landed, off shift or released.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

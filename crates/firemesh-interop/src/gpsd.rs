@@ -70,6 +70,9 @@ const UNMEASURED_STATUSES: [u8; 3] = [5, 7, 8];
 /// NAR, are within about 2 m of WGS 84.
 const WGS84_DATUM_NAMES: [&str; 7] = ["WGS84", "WGS 84", "W84", "PE90", "P90", "NAD83", "NAR"];
 
+const LEGACY_ALTITUDE_PROBLEM: &str = "the unit has no height: gpsd before 3.20 does not say whether \
+    a binary receiver's is above sea level; upgrade gpsd, or switch the receiver to NMEA";
+
 /// Reads one of gpsd's devices, because the reports of two would mix into one epoch.
 #[derive(Debug, Default)]
 pub struct GpsdDecoder {
@@ -100,6 +103,8 @@ struct Receiver {
     sentences: NmeaDecoder,
     shared_sentences: SharedSentences,
     is_datum_queried: bool,
+    /// gpsd passes on its sentences, and does not make them up from a binary protocol.
+    speaks_nmea: bool,
     /// The latest epoch whose sentences gave no fix.
     no_fix_time_ms: Option<UnixMs>,
     /// From the latest sky view that has one.
@@ -242,11 +247,11 @@ impl GpsdDecoder {
             return;
         }
         self.add_receiver(device);
-        if let Some(receiver) = self.receivers.get_mut(device)
-            && driver.name.is_some()
-            && driver.native == Some(NMEA_DRIVER_MODE)
-            && !std::mem::replace(&mut receiver.is_datum_queried, true)
-        {
+        let Some(receiver) = self.receivers.get_mut(device) else {
+            return;
+        };
+        receiver.speaks_nmea = driver.name.is_some() && driver.native == Some(NMEA_DRIVER_MODE);
+        if receiver.speaks_nmea && !std::mem::replace(&mut receiver.is_datum_queried, true) {
             let hex_text = String::from_iter(DATUM_QUERY.iter().map(|byte| format!("{byte:02x}")));
             let options = serde_json::json!({"path": device, "hexdata": hex_text});
             self.requests += &format!("?DEVICE={options};\n");
@@ -341,7 +346,11 @@ impl GpsdDecoder {
             (receiver.assembler, receiver.consecutive_fix_count) = Default::default();
         }
         self.expects_other_datum = receiver.expects_other_datum;
-        self.warning = refusal.or(self.warning.take());
+        let height_problem = (report
+            .get_legacy_altitude_m()
+            .filter(|_| !receiver.speaks_nmea))
+        .map(|_| LEGACY_ALTITUDE_PROBLEM.to_owned());
+        self.warning = refusal.or(height_problem).or(self.warning.take());
         // gpsd may split an epoch into several reports, and the first may not know the mode yet.
         if let Some((time_ms, observation)) = observation
             && report.mode != MODE_UNKNOWN
@@ -413,6 +422,9 @@ impl Receiver {
             && self.has_counted_satellites
             && self.used_satellite_count == Some(0);
         let mut observation = report.to_observation(time_ms);
+        if let Some(altitude_m) = report.get_legacy_altitude_m().filter(|_| self.speaks_nmea) {
+            (observation.altitude_msl_m, observation.parts[0]) = (Some(altitude_m), true);
+        }
         observation.is_invalid |= self.expects_other_datum
             || is_extrapolated
             || is_withdrawn && report.status != Some(STATUS_SENSOR_FUSION);
@@ -481,7 +493,6 @@ struct Driver {
     native: Option<u8>,
 }
 
-/// The legacy `alt` field is not read, because its datum is undefined.
 #[derive(Deserialize)]
 struct TpvReport {
     #[serde(default)]
@@ -497,6 +508,8 @@ struct TpvReport {
     altitude_hae_m: Option<f64>,
     #[serde(rename = "altMSL")]
     altitude_msl_m: Option<f64>,
+    /// All that gpsd before 3.20 reports. It is above sea level in NMEA, and otherwise depends on the driver.
+    alt: Option<f64>,
     speed: Option<f64>,
     track: Option<f64>,
     climb: Option<f64>,
@@ -505,6 +518,11 @@ struct TpvReport {
 impl TpvReport {
     fn get_position_deg(&self) -> Option<[f64; 2]> {
         self.lat.zip(self.lon).map(Into::into)
+    }
+
+    fn get_legacy_altitude_m(&self) -> Option<f64> {
+        let has_defined_altitude = self.altitude_hae_m.or(self.altitude_msl_m).is_some();
+        (self.alt).filter(|_| self.mode == MODE_3D && !has_defined_altitude)
     }
 
     fn get_fix(&self) -> Option<DeviceFix> {

@@ -2,15 +2,18 @@ use std::time::Duration;
 
 use firemesh_interop::adsb::*;
 use firemesh_interop::mavlink::{
-    MavMessage, decode_adsb_vehicle, make_adsb_profile, make_adsb_vehicle,
+    MavMessage, MavlinkReader, decode_adsb_vehicle, make_adsb_profile, make_adsb_vehicle,
+    read_message,
 };
-use firemesh_types::{Fix, Monotonic, PerimeterVertex, ReportedTrack, UnitId};
+use firemesh_types::{Fix, GnssFix, Monotonic, PerimeterVertex, ReportedTrack, UnitId};
 use mavlink::dialects::common::{ADSB_VEHICLE_DATA, AdsbFlags};
 
 const IDENTITY: &str =
     "MSG,1,1,1,A1B2C3,1,2027/01/10,10:00:00.000,2027/01/10,10:00:00.000,N<12>3  ,,,,,,,,,,,0\r\n";
 const POSITION: &str = "MSG,3,1,1,A1B2C3,1,,,,,,5000,,,44.07,-121.3,,,0,,0,0\r\n";
 const VELOCITY: &str = "MSG,4,1,1,A1B2C3,1,,,,,,,100,90,,,-1200H,,,,,0\r\n";
+/// The host's clock differs from the receiver's by more than a time zone explains.
+const CLOCK_OFFSET_MS: i64 = 400_000;
 
 fn get_time(seconds: u64) -> Monotonic {
     Monotonic::default() + Duration::from_secs(seconds)
@@ -38,8 +41,12 @@ fn backlog_keeps_its_age_and_a_step_of_the_receivers_clock_hides_no_aircraft() {
         (640, "", 0),
     ] {
         let line = POSITION.replacen(",,,,,,", &format!(",,,2027/01/10,{time},,"), 1);
-        let report = reader.parse_line(get_time(arrival_s), line.as_bytes());
-        assert_eq!(report.unwrap().age.as_secs(), expected_age_s, "{time}");
+        let report = reader.parse_line(get_time(arrival_s), CLOCK_OFFSET_MS, line.as_bytes());
+        assert_eq!(
+            report.unwrap().age.as_secs_f64().ceil(),
+            f64::from(expected_age_s),
+            "{time}"
+        );
     }
 }
 
@@ -177,4 +184,123 @@ fn report_hides_only_a_track_that_it_agrees_with() {
     });
     assert_eq!(list_reporters(tracks), [None, Some(3), Some(2)]);
     assert_eq!(list_reporters(reports.list_tracks(10_550)), [Some(3)]);
+}
+
+/// Returns the age in seconds of a line that the receiver wrote `sent_s` after 10:00.
+fn measure_age_s(
+    reader: &mut BaseStationReader,
+    arrival_s: u64,
+    sent_s: u64,
+    system_time_ms: i64,
+) -> f64 {
+    let times = format!(
+        ",,,2027/01/10,10:{:02}:{:02}.000,,",
+        sent_s / 60,
+        sent_s % 60
+    );
+    let line = POSITION.replacen(",,,,,,", &times, 1);
+    let report = reader.parse_line(get_time(arrival_s), system_time_ms, line.as_bytes());
+    report.unwrap().age.as_secs_f64().round()
+}
+
+#[test]
+fn gradual_and_lasting_delays_count_until_the_receivers_time_is_the_hosts() {
+    let mut reader = BaseStationReader::default();
+    for arrival_s in 0..100 {
+        // The delay grows by half of the time, up to 25 s.
+        let delay_s = arrival_s.min(50) / 2;
+        let age_s = measure_age_s(&mut reader, arrival_s, arrival_s - delay_s, CLOCK_OFFSET_MS);
+        assert!(
+            delay_s < 2 || age_s == delay_s as f64,
+            "{age_s} s at {arrival_s} s"
+        );
+    }
+    assert_eq!(measure_age_s(&mut reader, 100, 75, 75_000), 0.0);
+    assert_eq!(measure_age_s(&mut reader, 101, 76, CLOCK_OFFSET_MS), 0.0);
+}
+
+#[test]
+fn full_table_keeps_a_near_helicopter_beside_a_far_airport() {
+    for (airport_type, airport_flag) in [("MSG,2", ",-1\r"), ("MSG,3", ",0\r")] {
+        let mut table = AdsbTable::default();
+        table.fleet_position = Some(GnssFix {
+            latitude_deg: 44.07,
+            longitude_deg: -121.3,
+            altitude_hae_m: Some(1000.0),
+            ground_velocity_mps: None,
+            climb_mps: None,
+        });
+        add_line(&mut table, 0, POSITION);
+        let far_line = (POSITION
+            .replace("MSG,3", airport_type)
+            .replace(",0\r", airport_flag))
+        .replace("5000,,,44.07", "500,,,44.6");
+        for index in 0..300 {
+            add_line(
+                &mut table,
+                1,
+                &far_line.replace("A1B2C3", &format!("{index:06X}")),
+            );
+        }
+        let tracks = table.list_tracks(get_time(1));
+        assert!(
+            tracks.iter().any(|track| track.address.0 == 0xA1B2C3),
+            "{airport_type}"
+        );
+    }
+}
+
+#[test]
+fn airborne_position_ends_the_ground_state_and_an_altitude_of_zero_is_unknown() {
+    let mut table = AdsbTable::default();
+    add_line(
+        &mut table,
+        0,
+        "MSG,2,1,1,A1B2C3,1,,,,,,,0,,44.07,-121.3,,,,,,-1",
+    );
+    assert_eq!(table.list_tracks(get_time(0)), []);
+    add_line(
+        &mut table,
+        1,
+        "MSG,3,1,1,A1B2C3,1,,,,,,0,,,44.07,-121.3,,,,,,",
+    );
+    assert_eq!(table.list_tracks(get_time(1))[0].fix.altitude_hae_m, None);
+}
+
+#[test]
+fn repeated_report_of_a_moving_aircraft_ages_from_its_first_copy() {
+    for (hor_velocity, expected_age_ms) in [(7000, 4000), (0, 0)] {
+        let vehicle = MavMessage::ADSB_VEHICLE(ADSB_VEHICLE_DATA {
+            ICAO_address: 0xA1B2C3,
+            hor_velocity,
+            flags: AdsbFlags::ADSB_FLAGS_VALID_COORDS
+                | AdsbFlags::ADSB_FLAGS_VALID_VELOCITY
+                | AdsbFlags::ADSB_FLAGS_VALID_HEADING,
+            ..Default::default()
+        });
+        let mut table = AdsbTable::default();
+        for seconds in 0..=4 {
+            table.add_report(get_time(seconds), decode_adsb_vehicle(&vehicle).unwrap());
+        }
+        assert_eq!(table.list_tracks(get_time(4))[0].age_ms, expected_age_ms);
+    }
+}
+
+#[test]
+fn aircraft_of_an_undefined_emitter_type_is_read() {
+    let vehicle = MavMessage::ADSB_VEHICLE(ADSB_VEHICLE_DATA {
+        ICAO_address: 0xA1B2C3,
+        tslc: 1,
+        ..Default::default()
+    });
+    let mut frame = Vec::new();
+    mavlink::write_v2_msg(&mut frame, Default::default(), &vehicle).unwrap();
+    for emitter_type in 0..=u8::MAX {
+        // The payload follows 10 bytes of header, and 184 is this message's CRC_EXTRA.
+        frame[10 + 36] = emitter_type;
+        let checksum = mavlink::calculate_crc(&frame[1..48], 184);
+        frame[48..].copy_from_slice(&checksum.to_le_bytes());
+        let (_, message) = read_message(&mut MavlinkReader::new(&frame[..])).unwrap();
+        assert_eq!(decode_adsb_vehicle(&message).unwrap().address.0, 0xA1B2C3);
+    }
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use firemesh_interop::mavlink::{FlightMonitor, FlightPhase, MavMessage, decode_estimate};
+use firemesh_interop::mavlink::{
+    FlightMonitor, FlightPhase, MavMessage, TrafficRequester, decode_estimate,
+};
 use firemesh_types::Monotonic;
 use mavlink::MavHeader;
 use mavlink::dialects::common::MavLandedState::*;
@@ -15,6 +17,7 @@ struct Vehicle {
     landed_state: MavLandedState,
     north_m: i32,
     descent_mps: i16,
+    north_mps: i16,
 }
 
 const PARKED: Vehicle = Vehicle {
@@ -23,6 +26,7 @@ const PARKED: Vehicle = Vehicle {
     landed_state: MAV_LANDED_STATE_ON_GROUND,
     north_m: 0,
     descent_mps: 0,
+    north_mps: 0,
 };
 const FLYING: Vehicle = Vehicle {
     is_armed: true,
@@ -35,6 +39,7 @@ const FLYING: Vehicle = Vehicle {
 struct Link {
     monitor: FlightMonitor,
     now: Monotonic,
+    height_m: i32,
 }
 
 impl Link {
@@ -51,6 +56,7 @@ impl Link {
     fn report_vehicle(&mut self, vehicle: Vehicle, duration_s: u32) -> Option<FlightPhase> {
         for _ in 0..duration_s {
             self.now = self.now + Duration::from_secs(1);
+            self.height_m -= i32::from(vehicle.descent_mps);
             let mut base_mode = MavModeFlag::empty();
             base_mode.set(MavModeFlag::MAV_MODE_FLAG_SAFETY_ARMED, vehicle.is_armed);
             self.send_message(&MavMessage::HEARTBEAT(HEARTBEAT_DATA {
@@ -65,6 +71,8 @@ impl Link {
             self.send_message(&MavMessage::GLOBAL_POSITION_INT(GLOBAL_POSITION_INT_DATA {
                 lat: 440_000_000 + vehicle.north_m * 90,
                 lon: -1_213_000_000,
+                alt: self.height_m * 1000,
+                vx: vehicle.north_mps * 100,
                 vz: vehicle.descent_mps * 100,
                 ..Default::default()
             }));
@@ -75,8 +83,19 @@ impl Link {
 
 fn start_flight() -> Link {
     let mut link = Link::default();
-    assert_eq!(link.report_vehicle(FLYING, 10), Some(FlightPhase::Armed));
+    link.report_vehicle(PARKED, 1);
+    assert_eq!(
+        link.report_vehicle(descend(FLYING, -2), 10),
+        Some(FlightPhase::Armed)
+    );
     link
+}
+
+fn descend(vehicle: Vehicle, descent_mps: i16) -> Vehicle {
+    Vehicle {
+        descent_mps,
+        ..vehicle
+    }
 }
 
 fn assert_down(phase: Option<FlightPhase>, expected_text: &str) {
@@ -182,12 +201,104 @@ fn vehicle_is_parked_only_if_its_autopilot_says_so() {
 }
 
 #[test]
-fn landed_state_is_requested_only_while_it_is_missing() {
+fn landed_state_and_position_are_requested_only_while_they_are_missing() {
     let mut link = start_flight();
-    assert!(link.monitor.poll_request(link.now, 1).is_none());
+    assert!(link.monitor.poll_requests(link.now, 1).is_empty());
     link.now = link.now + Duration::from_secs(4);
     link.send_message(&MavMessage::HEARTBEAT(HEARTBEAT_DATA::default()));
-    let request = link.monitor.poll_request(link.now, 1);
-    assert!(matches!(request, Some(MavMessage::COMMAND_LONG(command)) if command.param1 == 245.0));
-    assert!(link.monitor.poll_request(link.now, 1).is_none());
+    let requests = link.monitor.poll_requests(link.now, 1);
+    assert_eq!(
+        Vec::from_iter(requests.iter().map(get_requested_id)),
+        [245.0, 33.0]
+    );
+    assert!(link.monitor.poll_requests(link.now, 1).is_empty());
+}
+
+fn get_requested_id(request: &MavMessage) -> f32 {
+    match request {
+        MavMessage::COMMAND_LONG(command) => command.param1,
+        _ => panic!("{request:?}"),
+    }
+}
+
+#[test]
+fn traffic_is_requested_from_an_autopilot_that_is_heard_and_again_later() {
+    let (mut requester, start) = (TrafficRequester::default(), Monotonic::default());
+    assert!(requester.poll_request(start, 1).is_none());
+    for (time_s, expected) in [(1, Some(246.0)), (2, None), (11, Some(246.0))] {
+        requester.count_message();
+        let request = requester.poll_request(start + Duration::from_secs(time_s), 1);
+        assert_eq!(request.as_ref().map(get_requested_id), expected);
+    }
+}
+
+#[test]
+fn sign_of_a_crash_outlasts_any_time_until_the_disarming() {
+    let cruising = Vehicle {
+        north_mps: 25,
+        ..FLYING
+    };
+    for (vehicle, expected_text) in [
+        (descend(FLYING, 20), "descended at"),
+        (descend(FLYING, 4), "descended at"),
+        (descend(PARKED, 2), "while disarmed"),
+        (cruising, "abruptly"),
+    ] {
+        let mut link = start_flight();
+        link.report_vehicle(vehicle, 6);
+        link.report_vehicle(FLYING, 60);
+        assert_down(link.report_vehicle(PARKED, 3), expected_text);
+    }
+}
+
+#[test]
+fn descent_during_a_silence_is_no_landing() {
+    for lost_height_m in [0, 120] {
+        let mut link = start_flight();
+        link.report_vehicle(descend(FLYING, 1), 20);
+        link.now = link.now + Duration::from_secs(6);
+        link.height_m -= lost_height_m;
+        match (lost_height_m, link.report_vehicle(PARKED, 3)) {
+            (0, phase) => assert_eq!(phase, Some(FlightPhase::Landed)),
+            (_, phase) => assert_down(phase, "no position in the descent"),
+        }
+    }
+}
+
+#[test]
+fn restart_in_flight_measures_from_the_stored_takeoff_or_from_none() {
+    let takeoff_deg = start_flight().monitor.get_takeoff_deg();
+    for (takeoff_deg, north_m, descent_s, expected_text) in [
+        (takeoff_deg, 0, 10, None),
+        (takeoff_deg, 600, 10, Some("from its takeoff")),
+        (takeoff_deg, 0, 1, Some("restarted")),
+        (None, 600, 10, Some("did not see the takeoff")),
+    ] {
+        let mut link = Link {
+            monitor: FlightMonitor::new(takeoff_deg),
+            ..Link::default()
+        };
+        link.report_vehicle(
+            Vehicle {
+                north_m: 600,
+                ..FLYING
+            },
+            1,
+        );
+        link.report_vehicle(descend(Vehicle { north_m, ..FLYING }, 1), descent_s);
+        let phase = link.report_vehicle(Vehicle { north_m, ..PARKED }, 3);
+        match expected_text {
+            Some(text) => assert_down(phase, text),
+            None => assert_eq!(phase, Some(FlightPhase::Landed)),
+        }
+        assert_eq!(link.monitor.get_takeoff_deg(), None);
+    }
+}
+
+#[test]
+fn arming_without_motion_is_no_landing() {
+    let mut link = Link::default();
+    link.report_vehicle(PARKED, 1);
+    link.report_vehicle(FLYING, 3);
+    assert_eq!(link.report_vehicle(PARKED, 3), Some(FlightPhase::Unmoved));
 }

@@ -29,7 +29,7 @@ const MAX_QUEUED_LINE_COUNT: usize = 8192;
 
 /// Appends the evaluator's transitions on a thread of its own, until the process ends.
 pub(crate) fn start_alert_log(alerts: &AlertEvaluator, archive: Arc<Archive>) -> io::Result<()> {
-    alerts.set_log_directory(archive.get_directory());
+    alerts.set_log_directory(archive.get_directory())?;
     let (sender, receiver) = mpsc::sync_channel::<Vec<u8>>(MAX_QUEUED_LINE_COUNT);
     let mut overflow_warning = ThrottledWarning::default();
     let dropped_entries = Arc::new(Mutex::new(LostEntries::default()));

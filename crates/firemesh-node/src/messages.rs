@@ -99,6 +99,11 @@ impl MessageBoard {
         self.revision
     }
 
+    /// For a holder that outlasts this board.
+    pub(crate) fn share_message(&self, id: MessageId) -> Option<Arc<ShownMessage>> {
+        self.contents.messages.get(&id).cloned()
+    }
+
     pub fn get_message(&self, id: MessageId) -> Option<&ShownMessage> {
         self.contents.messages.get(&id).map(Arc::as_ref)
     }

@@ -33,7 +33,10 @@ pub struct AdsbReport {
     pub climb_mps: Option<f64>,
     pub is_on_ground: Option<bool>,
     pub age: Duration,
+    /// The unit's own autopilot has this aircraft.
     pub is_from_autopilot: bool,
+    /// Its sender may repeat it without increasing `age`.
+    pub may_be_repeated: bool,
 }
 
 /// The ellipsoid height is within `error_m` of `metres`.

@@ -3,10 +3,12 @@
 mod battery;
 mod estimate;
 mod flight;
+mod frames;
 mod height_drift;
 mod monitor;
 mod position;
 mod streams;
+mod touchdown;
 mod traffic;
 mod vehicles;
 
@@ -16,12 +18,13 @@ use mavlink::{MAVLinkV2MessageRaw, MavHeader};
 pub use battery::BatteryMonitor;
 pub use estimate::{Estimate, decode_estimate};
 pub use flight::{FlightMonitor, FlightPhase};
+pub use frames::read_message;
 pub use mavlink::MavlinkReader;
 pub use mavlink::dialects::common::MavMessage;
 pub use mavlink::error::MessageReadError;
 pub use monitor::{AutopilotMonitor, MessageSource};
 pub use position::MavlinkDecoder;
-pub use streams::StreamRequester;
+pub use streams::{StreamRequester, TrafficRequester};
 pub use traffic::{
     decode_adsb_vehicle, get_compass_point, make_adsb_profile, make_adsb_vehicle,
     make_pilot_warning, make_traffic_warning,

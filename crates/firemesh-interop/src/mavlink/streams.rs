@@ -4,16 +4,17 @@ use std::time::Duration;
 
 use firemesh_types::Monotonic;
 use mavlink::dialects::common::{
-    COMMAND_LONG_DATA, GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GPS2_RAW_DATA, GpsFixType,
-    MavCmd, MavMessage, SYSTEM_TIME_DATA,
+    ADSB_VEHICLE_DATA, COMMAND_LONG_DATA, GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA,
+    GPS2_RAW_DATA, GpsFixType, MavCmd, MavMessage, SYSTEM_TIME_DATA,
 };
 use mavlink::{MavHeader, Message, MessageData};
 
 use super::{AUTOPILOT_COMPONENT_ID, is_from_autopilot};
 
+pub(super) const POSITION_INTERVAL: Duration = Duration::from_millis(200);
 /// Each message's id and interval.
 const STREAMS: [(u32, Duration); 4] = [
-    (GLOBAL_POSITION_INT_DATA::ID, Duration::from_millis(200)),
+    (GLOBAL_POSITION_INT_DATA::ID, POSITION_INTERVAL),
     (GPS_RAW_INT_DATA::ID, Duration::from_millis(500)),
     (SYSTEM_TIME_DATA::ID, Duration::from_secs(1)),
     (GPS2_RAW_DATA::ID, Duration::from_millis(500)),
@@ -26,6 +27,33 @@ const FIRST_WINDOW: Duration = Duration::from_secs(1);
 const MAX_MESSAGE_GAP: Duration = Duration::from_millis(1500);
 /// A stream with a smaller share of its expected messages is requested again.
 const MIN_RATE_RATIO: f64 = 0.6;
+/// ArduPilot sends one aircraft in each interval, and its list of 25 at most once a second.
+const TRAFFIC_INTERVAL: Duration = Duration::from_millis(40);
+/// A restarted autopilot has forgotten the request, and under an empty sky nothing shows that.
+const TRAFFIC_REQUEST_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Requests the aircraft of the autopilot's own ADS-B receiver, which ArduCopter does not send by default.
+#[derive(Debug, Default)]
+pub struct TrafficRequester {
+    is_autopilot_heard: bool,
+    requested_at: Option<Monotonic>,
+}
+
+impl TrafficRequester {
+    /// Call it for each message of the vehicle's autopilot.
+    pub fn count_message(&mut self) {
+        self.is_autopilot_heard = true;
+    }
+
+    pub fn poll_request(&mut self, now: Monotonic, system_id: u8) -> Option<MavMessage> {
+        let is_due = std::mem::take(&mut self.is_autopilot_heard)
+            && (self.requested_at).is_none_or(|time| now - time >= TRAFFIC_REQUEST_INTERVAL);
+        is_due.then(|| {
+            self.requested_at = Some(now);
+            make_stream_request(system_id, ADSB_VEHICLE_DATA::ID, TRAFFIC_INTERVAL)
+        })
+    }
+}
 
 /// The state of one connection.
 #[derive(Debug)]

@@ -122,6 +122,7 @@ pub fn decode_adsb_vehicle(message: &MavMessage) -> Option<AdsbReport> {
         is_on_ground: None,
         age: Duration::from_secs(data.tslc.into()),
         is_from_autopilot: true,
+        may_be_repeated: true,
     })
 }
 

@@ -7,12 +7,12 @@ use std::time::Duration;
 use std::{io, thread};
 
 use firemesh_alerts::{AgedFix, ReportedAircraft, compute_fix_age_ms};
-use firemesh_interop::adsb::{AdsbAddress, AdsbTrack, BaseStationReader, merge_tracks};
+use firemesh_interop::adsb::{AdsbAddress, AdsbReport, AdsbTrack, BaseStationReader, merge_tracks};
 use firemesh_types::{MessageBody, Monotonic};
 use serde::Deserialize;
 
 use self::reporter::{Reporter, Situation};
-use crate::clock::read_monotonic_clock;
+use crate::clock::{read_monotonic_clock, read_wall_clock_ms};
 use crate::essential_thread::spawn_essential_thread;
 use crate::handle::{Command, NodeHandle};
 use crate::link::{Link, LinkAddress, LinkOptions, read_lines};
@@ -21,6 +21,8 @@ use crate::shared::NodeState;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// An aircraft near an older position is not near the fleet.
 const MAX_UNIT_AGE_MS: u64 = 300_000;
+/// `firemesh status` names a longer delay of the receiver's lines.
+const MAX_LINE_DELAY: Duration = Duration::from_secs(3);
 
 /// The `[adsb]` table.
 #[derive(Debug, Deserialize)]
@@ -62,18 +64,35 @@ pub(crate) fn start_receiver(config: &AdsbConfig, handle: &NodeHandle) -> io::Re
         let mut parser = BaseStationReader::default();
         read_lines(reader, |line| {
             let now = read_monotonic_clock();
-            let report = parser.parse_line(now, line);
+            let report = parser.parse_line(now, read_wall_clock_ms(), line);
             // An empty line is the receiver's heartbeat.
             if report.is_some() || line.trim_ascii().is_empty() {
                 link.health.record_message();
             }
             if let Some(report) = report {
-                node.update_state(|state| state.adsb.add_report(now, report));
+                if report.age > MAX_LINE_DELAY {
+                    link.health.record_problem(format!(
+                        "the receiver's lines arrive over {} s late; use a faster link",
+                        MAX_LINE_DELAY.as_secs()
+                    ));
+                }
+                node.update_state(|state| add_report(state, now, report));
             }
         })
     })?;
     handle.update_state(|state| state.outputs.push((format!("adsb {address}"), link.health)));
     Ok(())
+}
+
+pub(crate) fn add_report(state: &mut NodeState, now: Monotonic, report: AdsbReport) {
+    if state.adsb.is_full() {
+        // The receiver is at this unit. A viewer has no position, and takes that of another unit.
+        let own_unit = state.units.get(state.own_unit.to_index());
+        let mut units = own_unit.into_iter().chain(&state.units).flatten();
+        let fix = units.find_map(|unit| unit.entry?.report.fix);
+        state.adsb.fleet_position = fix.map(|fix| fix.to_gnss_fix());
+    }
+    state.adsb.add_report(now, report);
 }
 
 /// Returns the tracks to check for conflicts. No report hides one that differs from it.

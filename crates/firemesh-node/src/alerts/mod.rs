@@ -7,7 +7,7 @@ mod perimeter;
 mod report;
 mod text;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -16,13 +16,13 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use firemesh_alerts::{
-    AlertConfig, AlertMonitor, BurnedGround, MonitoredUnit, PassTime, Transition,
+    AlertConfig, AlertMonitor, BurnedGround, FlightDetector, MonitoredUnit, PassTime, Transition,
 };
 use firemesh_interop::time::try_format_time;
 use firemesh_types::{Trust, UnitId, UnixMs};
 
 use self::coverage::{Coverage, PerimeterVersions};
-use self::lost_positions::LostPositions;
+use self::lost_positions::{LostPositions, UnitsWithoutFix};
 pub use self::messages::EmergencyDetails;
 use self::messages::list_open_emergencies;
 pub(crate) use self::messages::{find_stand_down, list_acknowledging_units};
@@ -33,7 +33,7 @@ use crate::adsb::{convert_track, list_tracks};
 use crate::clock::read_monotonic_clock;
 use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
-use crate::position::find_unsigned_fix;
+use crate::position::{find_unsigned_fix, lock_mutex};
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -45,6 +45,8 @@ pub struct AlertEvaluator {
     config: AlertConfig,
     node: NodeHandle,
     state: Arc<Mutex<EvaluatorState>>,
+    /// Apart from `state`, so that an output waits for no pass.
+    flights: Arc<Mutex<FlightDetector>>,
 }
 
 struct EvaluatorState {
@@ -55,6 +57,10 @@ struct EvaluatorState {
     coverage: Coverage,
     heard_without_position_count: usize,
     lost_positions: LostPositions,
+    units_without_fix: UnitsWithoutFix,
+    /// The age at which every kind of unit is overdue.
+    overdue_ms: u64,
+    flights: Arc<Mutex<FlightDetector>>,
     perimeter_cache: PerimeterCache,
     subscribers: Vec<Subscriber>,
     log_directory: Option<PathBuf>,
@@ -72,6 +78,9 @@ impl AlertEvaluator {
             coverage: Coverage::new(own_unit, slot_ms),
             heard_without_position_count: 0,
             lost_positions: LostPositions::default(),
+            units_without_fix: UnitsWithoutFix::default(),
+            overdue_ms: (config.crew_overdue_s.max(config.drone_overdue_s) * 1000.0).ceil() as u64,
+            flights: Arc::default(),
             perimeter_cache: PerimeterCache::default(),
             subscribers: Vec::new(),
             log_directory: None,
@@ -80,6 +89,7 @@ impl AlertEvaluator {
         Ok(Self {
             config,
             node,
+            flights: Arc::clone(&state.flights),
             state: Arc::new(Mutex::new(state)),
         })
     }
@@ -94,8 +104,17 @@ impl AlertEvaluator {
         self.lock_state().subscribers.push(Box::new(subscriber));
     }
 
-    pub(crate) fn set_log_directory(&self, directory: &Path) {
-        self.lock_state().log_directory = Some(directory.to_owned());
+    pub(crate) fn set_log_directory(&self, directory: &Path) -> io::Result<()> {
+        let units_without_fix = UnitsWithoutFix::open(directory)?;
+        let mut evaluator = self.lock_state();
+        evaluator.log_directory = Some(directory.to_owned());
+        evaluator.units_without_fix = units_without_fix;
+        Ok(())
+    }
+
+    /// Returns the drones and aircraft whose stand-down a flight had ended at the latest pass.
+    pub(crate) fn list_flown_units(&self) -> BTreeSet<UnitId> {
+        lock_mutex(&self.flights).iter_flown_units().collect()
     }
 
     /// Each of `units` is overdue while it has no entry.
@@ -188,6 +207,7 @@ impl EvaluatorState {
                 stand_down: find_stand_down(&state.messages, unit.profile.unit),
             });
             self.units.extend(units);
+            lock_mutex(&self.flights).remove_ended_stand_downs(&mut self.units);
             self.heard_without_position_count = (state.units.iter().flatten())
                 .filter(|unit| unit.profile.kind.is_origin())
                 .filter(|unit| {
@@ -209,6 +229,7 @@ impl EvaluatorState {
                 gnss_ms: state.get_gnss_time_ms(now),
             };
             let mut ages_ms = state.status.no_time_ages_ms.clone();
+            (self.units_without_fix).merge_ages(time, &self.units, self.overdue_ms, &mut ages_ms);
             ages_ms.extend(
                 self.lost_positions
                     .list_ages_ms(time, state.status.has_withheld_position),

@@ -73,17 +73,22 @@ pub(super) struct DocumentReader {
     needs_comma: bool,
 }
 
+/// Returns the JSON of `head` without the fields `list_names` and without the closing brace.
+pub(super) fn encode_head(head: &impl Serialize, list_names: &[&str]) -> Vec<u8> {
+    let mut head = serde_json::to_value(head).expect("a body serializes");
+    if let Some(fields) = head.as_object_mut() {
+        fields.retain(|name, _| !list_names.contains(&name.as_str()));
+    }
+    let mut head = head.to_string().into_bytes();
+    head.pop();
+    head
+}
+
 impl Document {
     /// `head` is an object with a field besides `list_names`, which [`Self::with_list`] adds.
     pub fn new(head: &impl Serialize, list_names: &[&str]) -> Self {
-        let mut head = serde_json::to_value(head).expect("a body serializes");
-        if let Some(fields) = head.as_object_mut() {
-            fields.retain(|name, _| !list_names.contains(&name.as_str()));
-        }
-        let mut head = head.to_string().into_bytes();
-        head.pop();
         Self {
-            head,
+            head: encode_head(head, list_names),
             lists: Vec::new(),
         }
     }

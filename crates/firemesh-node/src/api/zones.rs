@@ -1,5 +1,7 @@
 //! The requests under `/v1/zones`.
 
+mod list;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -16,6 +18,7 @@ use firemesh_types::{Fix, MessageRefusal, UnitId, UnixMs, Zone, ZoneKind};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use self::list::{ListedZone, build_body};
 use super::context::Context;
 use super::error::ApiError;
 use super::geojson;
@@ -142,8 +145,8 @@ async fn list_zones(
     let offsets = BTreeMap::from_iter(
         (board.iter_zone_indexes()).filter_map(|zone| Some((zone.id, zone.measure_offset(&fix?)?))),
     );
-    let features = board.iter_zones().map(|(shown, zone)| {
-        let (id, (geometry, radius_m)) = (shown.message.id, ZoneGeometry::from_shape(&zone.shape));
+    let features = board.iter_zones().filter_map(|(shown, zone)| {
+        let (id, (_, radius_m)) = (shown.message.id, ZoneGeometry::from_shape(&zone.shape));
         let offset = offsets.get(&id);
         let properties = ZoneProperties {
             kind: zone.kind,
@@ -158,24 +161,22 @@ async fn list_zones(
             distance_m: offset.map(|offset| offset.edge.distance_m.round()),
             bearing_deg: offset.map(|offset| offset.edge.bearing_deg.round() % 360.0),
         };
-        ZoneFeature {
-            id: id.to_string(),
-            geometry,
-            properties,
-        }
+        let shown = board.share_message(id)?;
+        Some(ListedZone { shown, properties })
     });
     let (mut features, withdrawn): (Vec<_>, _) =
         features.partition(|feature| feature.properties.withdrawn_by.is_none());
-    features.sort_by_key(|ZoneFeature { properties, .. }| {
+    features.sort_by_key(|ListedZone { properties, .. }| {
         let distance_m = (properties.distance_m).filter(|_| properties.is_inside == Some(false));
         distance_m.map(|distance_m| distance_m as u64)
     });
-    let body = Json(ZoneFeatures {
+    let head = ZoneFeatures {
         unit_id,
         position_age_ms: position_age_ms.flatten(),
-        features,
-        withdrawn,
-    });
+        features: Vec::new(),
+        withdrawn: Vec::new(),
+    };
+    let body = build_body(&head, features, withdrawn);
     Ok(([(header::CONTENT_TYPE, geojson::CONTENT_TYPE)], body))
 }
 

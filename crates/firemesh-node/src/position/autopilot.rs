@@ -9,11 +9,12 @@ use std::time::Duration;
 use firemesh_interop::mavlink::{
     AutopilotMonitor, BatteryMonitor, FlightMonitor, FlightPhase, MavMessage, MavlinkDecoder,
     MavlinkEncoder, MavlinkReader, MessageReadError, MessageSource, StreamRequester,
-    decode_adsb_vehicle, decode_estimate, make_heartbeat,
+    TrafficRequester, decode_adsb_vehicle, decode_estimate, make_heartbeat, read_message,
 };
 
 use super::sink::EpochSink;
-use super::{OwnPosition, SOURCE_SILENCE_TIMEOUT, lock_mutex};
+use super::{OwnPosition, SOURCE_SILENCE_TIMEOUT, TakeoffFile, lock_mutex};
+use crate::adsb::add_report;
 use crate::clock::read_monotonic_clock;
 use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
@@ -33,6 +34,7 @@ struct AutopilotState {
     monitor: AutopilotMonitor,
     flight: FlightMonitor,
     battery: BatteryMonitor,
+    traffic: TrafficRequester,
     /// It is `None` until a position source connects.
     requester: Option<StreamRequester>,
     /// What the node's heartbeat says.
@@ -49,6 +51,7 @@ impl Autopilot {
         node: NodeHandle,
         own_position: OwnPosition,
         sink: Option<EpochSink>,
+        takeoff_file: TakeoffFile,
     ) -> io::Result<Self> {
         let options = LinkOptions {
             silence_timeout: sink.as_ref().map(|_| SOURCE_SILENCE_TIMEOUT),
@@ -56,8 +59,9 @@ impl Autopilot {
         };
         let state = Arc::new(Mutex::new(AutopilotState {
             monitor: AutopilotMonitor::new(system_id.get()),
-            flight: FlightMonitor::default(),
+            flight: FlightMonitor::new(takeoff_file.read_position_deg()),
             battery: BatteryMonitor::default(),
+            traffic: TrafficRequester::default(),
             requester: None,
             is_node_healthy: true,
         }));
@@ -67,6 +71,7 @@ impl Autopilot {
             node,
             own_position,
             sink,
+            takeoff_file,
             state: Arc::clone(&state),
         };
         let autopilot = Self {
@@ -118,8 +123,9 @@ impl Autopilot {
         messages.extend(
             state
                 .flight
-                .poll_request(read_monotonic_clock(), self.system_id),
+                .poll_requests(read_monotonic_clock(), self.system_id),
         );
+        messages.extend((state.traffic).poll_request(read_monotonic_clock(), self.system_id));
         messages.extend((state.battery).poll_request(read_monotonic_clock(), self.system_id));
         drop(state);
         messages
@@ -134,6 +140,7 @@ struct AutopilotReader {
     node: NodeHandle,
     own_position: OwnPosition,
     sink: Option<EpochSink>,
+    takeoff_file: TakeoffFile,
     state: Arc<Mutex<AutopilotState>>,
 }
 
@@ -144,7 +151,7 @@ impl AutopilotReader {
         let mut reader = MavlinkReader::new(stream);
         self.decoder.reset_receiver();
         loop {
-            let (header, message) = match reader.read_any_message() {
+            let (header, message) = match read_message(&mut reader) {
                 Ok(frame) => frame,
                 Err(MessageReadError::Io(error)) => return Err(error),
                 // Another dialect's message or enumeration value.
@@ -156,7 +163,9 @@ impl AutopilotReader {
             if source == MessageSource::OwnAutopilot {
                 let estimate = decode_estimate(header, self.system_id, &message);
                 state.flight.observe_message(now, &message, estimate);
+                (self.takeoff_file).set_position_deg(state.flight.get_takeoff_deg());
                 state.battery.observe_message(now, &message);
+                state.traffic.count_message();
                 if let Some(estimate) = estimate {
                     self.own_position.set_estimate(now, estimate);
                 }
@@ -183,9 +192,11 @@ impl AutopilotReader {
                 link.select_latest_sender();
             }
             link.health.record_message();
-            // A receiver on board is another component of the vehicle.
-            if let Some(report) = decode_adsb_vehicle(&message) {
-                (self.node).update_state(|state| state.adsb.add_report(now, report));
+            if let Some(mut report) = decode_adsb_vehicle(&message) {
+                // A receiver on board is another component of the vehicle. Another vehicle's
+                // reports need not reach this autopilot.
+                report.is_from_autopilot = header.system_id == u32::from(self.system_id);
+                (self.node).update_state(|state| add_report(state, now, report));
             }
             if let Some(problem) = problem {
                 link.health.record_problem(problem);

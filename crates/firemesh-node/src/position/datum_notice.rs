@@ -1,12 +1,17 @@
 //! Tells command which positions were taken for WGS 84 before the receiver declared another datum.
 //! Signed positions cannot be changed, and the text enters the history beside them.
 
+use std::thread;
+use std::time::Duration;
+
 use firemesh_interop::time::format_time;
 use firemesh_types::{MessageBody, UnixMs};
 
 use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
-use crate::warning::ThrottledWarning;
+use crate::warning::{ThrottledWarning, print_warning};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct DatumNotice {
@@ -34,17 +39,17 @@ impl DatumNotice {
              receiver then declared a datum other than WGS 84."
         );
         let node = node.clone();
-        let print_failure = |cause: &dyn std::fmt::Display| {
-            ThrottledWarning::default().print(format_args!("cannot report the datum: {cause}"));
-        };
-        // The reply waits for the disk, which must not delay the positions.
+        // The rate of texts may refuse it for a while, which must not delay the positions.
         let sender = spawn_essential_thread("datum-notice", move || {
-            if let Err(refusal) = node.send_messages(vec![MessageBody::Text { text }]) {
-                print_failure(&refusal);
+            let body = MessageBody::Text { text };
+            let mut warning = ThrottledWarning::default();
+            while let Err(refusal) = node.sign_messages(vec![body.clone()], drop) {
+                warning.print(format_args!("cannot report the datum yet: {refusal}"));
+                thread::sleep(RETRY_INTERVAL);
             }
         });
         if let Err(error) = sender {
-            print_failure(&error);
+            print_warning(format_args!("cannot report the datum: {error}"));
         }
     }
 }

@@ -11,6 +11,7 @@ mod nmea;
 mod own_position;
 mod replay;
 mod sink;
+mod takeoff_file;
 mod unsigned;
 
 use std::io::{self, BufRead};
@@ -31,6 +32,7 @@ pub(crate) use flight_duty::start_duty_updates;
 pub(crate) use own_position::OwnPosition;
 use sink::EpochSink;
 pub(crate) use sink::GeoidSeparation;
+pub(crate) use takeoff_file::TakeoffFile;
 pub(crate) use unsigned::{find_unsigned_fix, is_newest_fix_misdated};
 
 /// A source that sends nothing for this long is reconnected, which repeats the node's requests.
@@ -159,6 +161,7 @@ pub(crate) fn start_source(
                 handle.clone(),
                 own_position,
                 Some(sink),
+                TakeoffFile::open(state_directory)?,
             )?;
             start_duty_updates(autopilot.clone(), handle.clone())?;
             source.autopilot.insert(autopilot).link.clone()
@@ -172,7 +175,7 @@ pub(crate) fn start_source(
     Ok(source)
 }
 
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 

@@ -10,6 +10,7 @@ use firemesh_proto::StateFile;
 
 use super::alert_losses::ALERT_LOSSES_FILE_NAME;
 use super::archive::PREFIX as ARCHIVE_PREFIX;
+use super::background_file::{TAKEOFF_FILE_NAME, UNITS_WITHOUT_FIX_FILE_NAME};
 use super::counter::{COUNTER_FILE_NAME, CounterFile};
 use super::directory::{HISTORY_PREFIX, VERSION_FILE_NAME, format_file_name};
 use super::disk::{Disk, ignore_not_found, list_files};
@@ -140,6 +141,8 @@ fn is_incident_file(name: &str) -> bool {
         || [
             RETIRED_UNITS_FILE_NAME,
             ALERT_LOSSES_FILE_NAME,
+            TAKEOFF_FILE_NAME,
+            UNITS_WITHOUT_FIX_FILE_NAME,
             ZONE_LEDGER_FILE_NAME,
         ]
         .contains(&name)

@@ -3,6 +3,7 @@
 mod alert_losses;
 mod allowance;
 mod archive;
+mod background_file;
 mod counter;
 mod directory;
 mod disk;
@@ -18,6 +19,7 @@ pub(crate) use alert_losses::{ALERT_LOSSES_FILE_NAME, parse_line_time_ms};
 pub use alert_losses::{AlertLosses, LostEntries};
 pub use archive::{Archive, HistoryConfig};
 pub(crate) use archive::{ArchiveFile, list_archive_files, visit_log_lines};
+pub(crate) use background_file::{BackgroundFile, TAKEOFF_FILE_NAME, UNITS_WITHOUT_FIX_FILE_NAME};
 pub use counter::CounterFile;
 pub use directory::{OpenedState, StateDirectory};
 pub(crate) use directory::{format_file_name, list_history_segments, parse_segment_name};

@@ -96,3 +96,22 @@ fn positions_from_before_a_late_declaration_are_reported_to_command_and_in_the_h
         1
     );
 }
+
+#[test]
+fn datum_notice_waits_for_the_rate_of_texts() {
+    let (fleet, receiver) = (Fleet::enroll(), Receiver::start_stationary(4.0));
+    let bravo = fleet.start_node("units/0001-bravo", &receiver);
+    bravo.wait_until_live("Bravo");
+    let is_refused = |index| {
+        fleet
+            .run_node_command(&format!("text Check-in {index}"), &bravo)
+            .0
+            != 0
+    };
+    assert!((0..40).position(is_refused) > Some(0));
+    declare_datum(&receiver, NAD27_DTM);
+    wait_until("the notice is signed", 2 * STARTUP_TIMEOUT, || {
+        let texts = bravo.get_json("/v1/messages")["texts"].to_string();
+        texts.contains("datum other than WGS 84").then_some(())
+    });
+}

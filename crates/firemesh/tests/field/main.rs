@@ -32,4 +32,5 @@ mod tak_returns;
 mod traffic;
 mod unsigned_position;
 mod upgrade;
+mod zone_list;
 mod zones;

@@ -8,7 +8,9 @@ use std::thread;
 use firemesh_interop::mavlink::{MavMessage, MavlinkReader};
 use firemesh_node::clock::read_wall_clock_ms;
 use mavlink::MavHeader;
-use mavlink::dialects::common::{GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GpsFixType};
+use mavlink::dialects::common::{
+    ADSB_VEHICLE_DATA, AdsbFlags, GLOBAL_POSITION_INT_DATA, GPS_RAW_INT_DATA, GpsFixType,
+};
 
 use crate::fleet::{Fleet, Node, STARTUP_TIMEOUT, wait_until};
 use crate::receiver::{Receiver, format_epoch, sleep_until_next_epoch};
@@ -166,5 +168,28 @@ fn pilot_is_warned_of_a_drone_without_a_height_once_the_own_height_is_old() {
         messages.try_iter().find(|message| {
             matches!(message, MavMessage::STATUSTEXT(status) if status.text.to_str() == Ok("Drone ALPHA no height, 111m S"))
         })
+    });
+}
+
+#[test]
+fn other_vehicles_traffic_is_reported_to_the_own_autopilot() {
+    let (fleet, listener) = (Fleet::enroll(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let receiver = Receiver::start_stationary(6.0);
+    let _bravo = start_bravo(&fleet, &receiver, &listener);
+    let (mut stream, messages) = accept_connection(&listener);
+    let header = MavHeader {
+        system_id: 2,
+        ..HEADER
+    };
+    let aircraft = MavMessage::ADSB_VEHICLE(ADSB_VEHICLE_DATA {
+        ICAO_address: 0xA1B2C3,
+        lat: 441_010_000,
+        lon: -1_213_000_000,
+        flags: AdsbFlags::ADSB_FLAGS_VALID_COORDS,
+        ..ADSB_VEHICLE_DATA::default()
+    });
+    wait_until("the aircraft is reported", 2 * STARTUP_TIMEOUT, || {
+        mavlink::write_v2_msg(&mut stream, header, &aircraft).unwrap();
+        (messages.try_iter()).find(|message| matches!(message, MavMessage::ADSB_VEHICLE(_)))
     });
 }

@@ -224,13 +224,18 @@ fn start_event_source(
 }
 
 /// Adds the unit's assigned name and its duty state to the callsign.
-fn label_profile(profile: &UnitProfile, fix: Option<Fix>, board: &MessageBoard) -> UnitProfile {
+fn label_profile(
+    profile: &UnitProfile,
+    fix: Option<Fix>,
+    has_flown: bool,
+    board: &MessageBoard,
+) -> UnitProfile {
     let mut callsign = match board.get_name(profile.unit) {
         Some(name) => format!("{name} ({})", profile.callsign),
         None => profile.callsign.clone(),
     };
     if find_stand_down(board, profile.unit)
-        .is_some_and(|state| state.is_in_effect(profile.kind, fix))
+        .is_some_and(|state| !has_flown && state.is_in_effect(profile.kind, fix))
     {
         let state = to_variant_name(&board.get_duty_state(profile.unit));
         callsign += &format!(" [{}]", state.replace('_', " ").to_uppercase());
@@ -304,8 +309,11 @@ impl EventSource {
                 )
             });
             let board = self.handle.get_message_board();
+            let flown_units = self.alerts.list_flown_units();
             let events = tracks.iter().filter_map(|track| {
-                let profile = label_profile(&track.profile, track.entry.report.fix, &board);
+                let has_flown = flown_units.contains(&track.profile.unit);
+                let profile =
+                    label_profile(&track.profile, track.entry.report.fix, has_flown, &board);
                 (self.style).encode_event(&profile, &track.entry, track.age_ms, track.now_ms)
             });
             let events = events.chain(self.encode_adsb_tracks(batch_index));

@@ -187,7 +187,7 @@ fn drone_that_flies_is_not_labelled_as_landed() {
         };
         let fix = Fix::quantize(1_800_000_000_000, &position);
         assert_eq!(
-            label_profile(&profile, fix, &source.handle.get_message_board()).callsign,
+            label_profile(&profile, fix, false, &source.handle.get_message_board()).callsign,
             expected
         );
     }

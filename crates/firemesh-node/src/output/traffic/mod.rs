@@ -1,23 +1,28 @@
 //! The most threatening drones as MAVLink ADSB_VEHICLE reports, for the unit's own autopilot.
 
 mod outage;
+mod prediction;
 mod reported;
 mod velocity;
+mod warnings;
 mod zones;
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU8;
 use std::thread;
 use std::time::Duration;
 
 use firemesh_alerts::{AgedFix, AlertConfig, compute_closest_approach};
 use firemesh_interop::geoid::Geoid;
-use firemesh_interop::mavlink::{make_adsb_vehicle, make_pilot_warning, make_traffic_warning};
-use firemesh_types::{Fix, GnssFix, Trust, UnitKind, UnitProfile};
+use firemesh_interop::mavlink::{make_adsb_vehicle, make_pilot_warning};
+use firemesh_types::{Fix, GnssFix, Trust, UnitId, UnitKind, UnitProfile};
 use serde::Deserialize;
 
 use self::outage::{OutageAnnouncer, describe_outage};
+use self::prediction::predict_late_fix;
 use self::reported::{ReportedConflict, list_reported_conflicts};
 use self::velocity::VelocityEstimator;
+use self::warnings::list_warnings;
 use self::zones::ZoneAnnouncer;
 use super::{Track, copy_tracks};
 use crate::adsb::list_tracks;
@@ -27,17 +32,18 @@ use crate::essential_thread::spawn_essential_thread;
 use crate::handle::NodeHandle;
 use crate::link::LinkAddress;
 use crate::position::{
-    Autopilot, GeoidSeparation, OwnPosition, PositionConfig, PositionSource, get_default_system_id,
-    start_duty_updates,
+    Autopilot, GeoidSeparation, OwnPosition, PositionConfig, PositionSource, TakeoffFile,
+    get_default_system_id, start_duty_updates,
 };
 use crate::setting::{SettingError, ensure_setting};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// ArduPilot drops a report over 5 s old. PX4 ignores the age, so older ones must not be sent.
 const MAX_AGE_MS: u64 = 4000;
-/// One warning is sent in this many report intervals.
+/// A unit in conflict is reported at its predicted position up to this age, as long as an ADS-B track lasts.
+const MAX_PREDICTION_AGE_MS: u64 = 10_000;
+/// The warnings are sent once in this many report intervals.
 const WARNING_PERIOD: usize = 10;
-const WARNING_RADIUS_M: f64 = 1000.0;
 /// After this time a last position says nothing about where a drone is.
 const MAX_WARNING_AGE_MS: u64 = 60_000;
 const MAX_VEHICLE_COUNT: u8 = 50;
@@ -120,6 +126,10 @@ pub(super) fn start_output(
             handle.clone(),
             source.own_position.clone(),
             None,
+            match alerts.get_log_directory().filter(|_| !has_duty_source) {
+                Some(directory) => TakeoffFile::open(&directory)?,
+                None => TakeoffFile::default(),
+            },
         )?,
     };
     if !has_duty_source {
@@ -147,25 +157,32 @@ pub(super) fn start_output(
             drones
                 .iter_mut()
                 .for_each(|track| sender.fill_velocity(track));
+            let resting_units = list_resting_units(&drones, &sender.handle, &alerts);
             if let Some(own) = own_fix.filter(|_| sender.autopilot.is_on_ground()) {
-                drones.retain(|track| {
-                    !(track.entry.report.fix).is_some_and(|fix| is_parked_beside(&fix, &own.fix))
-                });
+                drones.retain(|track| !is_left_out_on_ground(track, &resting_units, &own.fix));
             }
             let mut conflicts = sender.list_reported_conflicts(own_fix, &thresholds);
-            if round % WARNING_PERIOD == 0 {
-                (sender.send_reported_warning(conflicts.first(), own_fix))
-                    .or_else(|| sender.send_warning(&drones, own_fix, &thresholds));
+            if let Some(own) = own_fix.filter(|_| round % WARNING_PERIOD == 0) {
+                let own = sender.fill_own_altitude(own);
+                for warning in list_warnings(&own, &drones, &resting_units, &conflicts, &thresholds)
+                {
+                    sender.autopilot.send_message(&warning);
+                }
             }
-            conflicts.retain(|conflict| {
-                !conflict.is_known_to_autopilot && conflict.aged_fix.age_ms <= MAX_AGE_MS
-            });
+            conflicts.retain(|conflict| !conflict.is_known_to_autopilot);
             // Unauthenticated tracks leave half of the reports to the mesh's.
             conflicts.truncate(usize::from(vehicle_count).div_ceil(2));
             let unit_count = usize::from(vehicle_count) - conflicts.len();
             sender.announce_outage(&alerts);
             sender.announce_zone(own_fix, &thresholds);
-            let threat_indexes = select_threats(&drones, own_fix, &thresholds, unit_count, round);
+            let threat_indexes = select_threats(
+                &drones,
+                &resting_units,
+                own_fix,
+                &thresholds,
+                unit_count,
+                round,
+            );
             // Even pacing keeps a serial link's and the autopilot's queues short.
             for rank in 0..usize::from(vehicle_count) {
                 if let Some(conflict) = conflicts.get(rank) {
@@ -205,7 +222,8 @@ impl TrafficSender {
 
     fn announce_zone(&mut self, own_fix: Option<AgedFix>, thresholds: &AlertConfig) {
         let own_fix = own_fix.filter(|own| own.age_ms <= MAX_WARNING_AGE_MS);
-        if let Some(text) = self.zones.select_text(&self.handle, own_fix, thresholds) {
+        for text in (self.zones.select_texts(&self.handle, own_fix, thresholds)).unwrap_or_default()
+        {
             self.autopilot.send_message(&make_pilot_warning(&text));
         }
     }
@@ -251,16 +269,16 @@ impl TrafficSender {
             .read_state(|state| copy_tracks(state, [unit_index])))
         .pop()?;
         self.fill_velocity(&mut track);
-        self.send_vehicle(&track.profile, get_reportable_fix(&track)?, own_fix);
+        self.send_vehicle(
+            &track.profile,
+            get_aged_fix(&track, MAX_PREDICTION_AGE_MS)?,
+            own_fix,
+        );
         Some(())
     }
 
-    fn send_vehicle(
-        &mut self,
-        profile: &UnitProfile,
-        AgedFix { fix, age_ms }: AgedFix,
-        own_fix: Option<AgedFix>,
-    ) {
+    fn send_vehicle(&mut self, profile: &UnitProfile, aged_fix: AgedFix, own_fix: Option<AgedFix>) {
+        let AgedFix { fix, age_ms } = predict_late_fix(aged_fix);
         // The autopilot ignores a report without an altitude.
         let own_fix = own_fix.map_or(fix, |own| self.fill_own_altitude(own).fix);
         let mut separation_m = self.get_separation_m(&own_fix.to_gnss_fix());
@@ -287,75 +305,33 @@ impl TrafficSender {
             list_reported_conflicts(&tracks, &own, thresholds)
         })
     }
+}
 
-    fn send_reported_warning(
-        &self,
-        conflict: Option<&ReportedConflict>,
-        own_fix: Option<AgedFix>,
-    ) -> Option<()> {
-        let ReportedConflict {
-            profile, aged_fix, ..
-        } = conflict?;
-        let warning = make_traffic_warning(profile, &aged_fix.fix, &own_fix?.fix, "on ADS-B");
-        self.autopilot.send_message(&warning);
-        Some(())
-    }
-
-    /// ADSB_VEHICLE cannot express doubt, so the pilot is told of the nearest doubtful drone.
-    /// A crewed aircraft in conflict comes first, because autopilots' own margins are smaller.
-    fn send_warning(
-        &mut self,
-        drones: &[Track],
-        own_fix: Option<AgedFix>,
-        thresholds: &AlertConfig,
-    ) -> Option<()> {
-        let own = self.fill_own_altitude(own_fix?);
-        let own_fix = own.fix;
-        let has_own_altitude = own_fix.altitude_hae_m.is_some() && own.age_ms <= MAX_AGE_MS;
-        let board = self.handle.get_message_board();
-        let warnings = drones.iter().filter_map(|track| {
-            let (fix, kind) = (track.entry.report.fix?, track.profile.kind);
-            if find_stand_down(&board, track.profile.unit)
-                .is_some_and(|state| state.is_in_effect(kind, Some(fix)))
-            {
-                return None;
-            }
-            let is_aircraft_conflict = kind == UnitKind::Aircraft
-                && get_reportable_fix(track).is_some_and(|other| {
-                    let separation = thresholds.get_separation(kind);
-                    compute_closest_approach(&own, &other, &separation).separation_ratio < 1.0
-                });
-            let distance_m = own_fix.compute_distance_m(&fix);
-            let cause = match (track.age_ms, track.entry.trust) {
-                _ if is_aircraft_conflict => "conflict".to_owned(),
-                _ if distance_m > WARNING_RADIUS_M => return None,
-                (None, _) => "age unknown".to_owned(),
-                (Some(age_ms), _) if age_ms > MAX_WARNING_AGE_MS => return None,
-                (Some(age_ms), _) if age_ms > MAX_AGE_MS => {
-                    format!("lost {}s", age_ms.div_ceil(1000))
-                }
-                (_, Trust::Untrusted) => "untrusted".to_owned(),
-                (_, Trust::Revoked) => "revoked".to_owned(),
-                (_, Trust::Replaced) => "replaced".to_owned(),
-                _ if fix.altitude_hae_m.is_none() && !has_own_altitude => "no height".to_owned(),
-                _ if fix.ground_velocity.is_none() => "no speed".to_owned(),
-                (_, Trust::Trusted) => return None,
-            };
-            let warning = make_traffic_warning(&track.profile, &fix, &own_fix, &cause);
-            Some(((!is_aircraft_conflict, distance_m as u32), warning))
-        });
-        let (_, warning) = warnings.min_by_key(|(rank, _)| *rank)?;
-        self.autopilot.send_message(&warning);
-        Some(())
-    }
+/// Returns the units of `drones` whose stand-down is in effect.
+fn list_resting_units(
+    drones: &[Track],
+    handle: &NodeHandle,
+    alerts: &AlertEvaluator,
+) -> BTreeSet<UnitId> {
+    let (board, flown_units) = (handle.get_message_board(), alerts.list_flown_units());
+    let is_resting = |Track { profile, entry, .. }: &&Track| {
+        !flown_units.contains(&profile.unit)
+            && find_stand_down(&board, profile.unit)
+                .is_some_and(|state| state.is_in_effect(profile.kind, entry.report.fix))
+    };
+    (drones.iter().filter(is_resting))
+        .map(|track| track.profile.unit)
+        .collect()
 }
 
 /// Returns the indexes of up to `vehicle_count` reportable drones, the most threatening first.
 ///
-/// A liar can claim any position, so it never displaces a trusted drone that is in conflict.
+/// A liar can claim any position, so it never displaces a trusted drone that is in conflict, and
+/// neither does one of `resting_units`. A late position counts only if it is in conflict, after the current ones that are.
 /// Without a current `own_fix`, the drones that may be in conflict take turns from round to round.
 fn select_threats(
     drones: &[Track],
+    resting_units: &BTreeSet<UnitId>,
     mut own_fix: Option<AgedFix>,
     thresholds: &AlertConfig,
     vehicle_count: usize,
@@ -367,19 +343,26 @@ fn select_threats(
     }
     let mut threats: Vec<_> = (drones.iter())
         .filter_map(|track| {
-            let fix = get_reportable_fix(track)?;
-            let min_ratio = if track.entry.trust == Trust::Trusted {
-                -1.0
-            } else {
-                1.0
-            };
-            let ratio = own_fix.map_or(0.0, |own| {
-                let separation = thresholds.get_separation(track.profile.kind);
-                let rank = compute_closest_approach(&own, &fix, &separation).threat_rank;
-                // No number of drones displaces a crewed aircraft in conflict.
-                rank - f64::from(rank < 1.0 && track.profile.kind == UnitKind::Aircraft)
+            let fix = get_aged_fix(track, MAX_PREDICTION_AGE_MS)?;
+            let (unit, kind) = (track.profile.unit, track.profile.kind);
+            let rank = own_fix.map_or(0.0, |own| {
+                compute_closest_approach(&own, &fix, &thresholds.get_separation(kind)).threat_rank
             });
-            Some((ratio.max(min_ratio), track.profile.unit.to_index()))
+            let is_late = fix.age_ms > MAX_AGE_MS;
+            if is_late && (rank >= 1.0 || !is_current || resting_units.contains(&unit)) {
+                return None;
+            }
+            let ratio = match track.entry.trust {
+                _ if resting_units.contains(&unit) => rank + 1f64.next_up(),
+                // No number of drones displaces a crewed aircraft in conflict.
+                Trust::Trusted if kind == UnitKind::Aircraft && own_fix.is_some() && rank < 1.0 => {
+                    rank - 1.0
+                }
+                Trust::Trusted if is_late => 1f64.next_down(),
+                Trust::Trusted => rank,
+                _ => rank.max(1.0),
+            };
+            Some((ratio, unit.to_index()))
         })
         .collect();
     threats.sort_by(|left, right| left.0.total_cmp(&right.0));
@@ -392,6 +375,12 @@ fn select_threats(
     }
     threats.truncate(vehicle_count);
     threats.into_iter().map(|(_, index)| index).collect()
+}
+
+/// A crewed aircraft counts as parked only if it is stood down, because it may hover at a drop or a pickup.
+fn is_left_out_on_ground(track: &Track, resting_units: &BTreeSet<UnitId>, own_fix: &Fix) -> bool {
+    (track.profile.kind == UnitKind::Drone || resting_units.contains(&track.profile.unit))
+        && (track.entry.report.fix).is_some_and(|fix| is_parked_beside(&fix, own_fix))
 }
 
 /// Returns whether `fix` is at rest on about the ground at `own_fix`. A hover looks the same, so
@@ -430,10 +419,10 @@ fn get_signed_fix(handle: &NodeHandle) -> Option<AgedFix> {
 }
 
 /// An untrusted drone is still in the air, and its claim is the only evidence of where.
-fn get_reportable_fix(track: &Track) -> Option<AgedFix> {
+fn get_aged_fix(track: &Track, max_age_ms: u64) -> Option<AgedFix> {
     Some(AgedFix {
         fix: track.entry.report.fix?,
-        age_ms: track.age_ms.filter(|&age_ms| age_ms <= MAX_AGE_MS)?,
+        age_ms: track.age_ms.filter(|&age_ms| age_ms <= max_age_ms)?,
     })
 }
 
@@ -458,7 +447,7 @@ mod tests {
             (drone, trusted, true, 0, 150, 0),
             (drone, trusted, true, 0, 300, -40),
             (drone, trusted, true, 0, 2000, 0),
-            (drone, trusted, true, 4500, 10, 0),
+            (drone, trusted, true, 10_500, 10, 0),
             (drone, trusted, false, 1000, 1000, 0),
             (drone, Trust::Untrusted, true, 0, 10, 0),
             (drone, Trust::Revoked, true, 0, 10, 0),
@@ -498,6 +487,7 @@ mod tests {
         let node = create_node();
         let indexes = select_threats(
             &copy_other_drones(&node),
+            &BTreeSet::new(),
             get_signed_fix(&node),
             &AlertConfig::default(),
             10,
@@ -521,12 +511,123 @@ mod tests {
         });
         let indexes = select_threats(
             &copy_other_drones(&node),
+            &BTreeSet::new(),
             get_signed_fix(&node),
             &AlertConfig::default(),
             2,
             0,
         );
         assert_eq!(indexes, [2, 1]);
+    }
+
+    /// Returns the node's drones, with unit 1 changed.
+    fn change_drone(node: &NodeHandle, change: impl FnOnce(&mut Track)) -> Vec<Track> {
+        let mut drones = copy_other_drones(node);
+        change(&mut drones[0]);
+        drones
+    }
+
+    fn make_helicopter(track: &mut Track) {
+        std::sync::Arc::make_mut(&mut track.profile).kind = UnitKind::Aircraft;
+    }
+
+    #[test]
+    fn resting_drone_does_not_displace_a_flying_one_in_conflict() {
+        let node = create_node();
+        let drones = change_drone(&node, |track| {
+            track.entry.report.fix.as_mut().unwrap().latitude = 0
+        });
+        let (resting_units, own_fix) = (BTreeSet::from([UnitId(1)]), get_signed_fix(&node));
+        let indexes = select_threats(
+            &drones,
+            &resting_units,
+            own_fix,
+            &AlertConfig::default(),
+            4,
+            0,
+        );
+        assert_eq!(indexes, [2, 6, 7, 1]);
+    }
+
+    #[test]
+    fn late_drone_is_reported_at_its_predicted_position_only_while_in_conflict() {
+        let node = create_node();
+        for (north_velocity, expected) in [(-20, true), (0, false)] {
+            let drones = change_drone(&node, |track| {
+                track.entry.report.fix.as_mut().unwrap().ground_velocity =
+                    Some([north_velocity, 0]);
+                track.age_ms = Some(8000);
+            });
+            let indexes = select_threats(
+                &drones,
+                &BTreeSet::new(),
+                get_signed_fix(&node),
+                &AlertConfig::default(),
+                10,
+                0,
+            );
+            assert_eq!(indexes.contains(&1), expected);
+            let predicted = predict_late_fix(get_aged_fix(&drones[0], u64::MAX).unwrap());
+            // 80 m are 72 steps.
+            assert_eq!(predicted.fix.latitude, 150 - 72 * i32::from(expected));
+            assert_eq!(predicted.age_ms, MAX_AGE_MS);
+        }
+    }
+
+    #[test]
+    fn hovering_helicopter_is_not_taken_for_a_parked_drone() {
+        let node = create_node();
+        let own_fix = get_signed_fix(&node).unwrap().fix;
+        let (drone, helicopter) = (
+            &copy_other_drones(&node)[0],
+            &change_drone(&node, make_helicopter)[0],
+        );
+        assert!(is_left_out_on_ground(drone, &BTreeSet::new(), &own_fix));
+        assert!(!is_left_out_on_ground(
+            helicopter,
+            &BTreeSet::new(),
+            &own_fix
+        ));
+        assert!(is_left_out_on_ground(
+            helicopter,
+            &BTreeSet::from([UnitId(1)]),
+            &own_fix
+        ));
+    }
+
+    #[test]
+    fn adsb_conflict_hides_neither_an_enrolled_aircraft_nor_a_doubtful_drone() {
+        let node = create_node();
+        let (own, drones) = (
+            get_signed_fix(&node).unwrap(),
+            change_drone(&node, make_helicopter),
+        );
+        let conflicts = [0; 3].map(|_| ReportedConflict {
+            profile: (*drones[0].profile).clone(),
+            aged_fix: own,
+            is_known_to_autopilot: false,
+            threat_rank: 0.0,
+        });
+        let warnings = list_warnings(
+            &own,
+            &drones,
+            &BTreeSet::new(),
+            &conflicts,
+            &AlertConfig::default(),
+        );
+        assert_eq!(warnings.len(), 4);
+        for (warning, expected) in warnings
+            .iter()
+            .zip(["on ADS-B", "on ADS-B", "conflict", "lost"])
+        {
+            let firemesh_interop::mavlink::MavMessage::STATUSTEXT(status) = warning else {
+                panic!("{warning:?}");
+            };
+            assert!(
+                status.text.to_str().unwrap().contains(expected),
+                "{status:?}"
+            );
+        }
     }
 
     #[test]
@@ -565,6 +666,7 @@ mod tests {
             let rounds = [0, 1, 2].map(|round| {
                 select_threats(
                     &copy_other_drones(&node),
+                    &BTreeSet::new(),
                     own_fix,
                     &AlertConfig::default(),
                     2,

@@ -14,6 +14,7 @@ pub(super) struct ReportedConflict {
     /// As near to the own drone's level as the error of its height allows.
     pub aged_fix: AgedFix,
     pub is_known_to_autopilot: bool,
+    pub threat_rank: f64,
 }
 
 /// The most threatening comes first.
@@ -33,7 +34,7 @@ pub(super) fn list_reported_conflicts(
     conflicts.sort_by(|left, right| left.0.total_cmp(&right.0));
     let mut addresses = BTreeSet::new();
     conflicts.retain(|(_, track)| addresses.insert(track.address));
-    let convert_conflict = |(_, track): (f64, &AdsbTrack)| {
+    let convert_conflict = |(threat_rank, track): (f64, &AdsbTrack)| {
         let (mut aged_fix, error_m) = (convert_track(track).aged_fix, track.height_error_m as i16);
         if let (Some(height_m), Some(own_m)) =
             (&mut aged_fix.fix.altitude_hae_m, own.fix.altitude_hae_m)
@@ -47,6 +48,7 @@ pub(super) fn list_reported_conflicts(
             profile: make_adsb_profile(track),
             aged_fix,
             is_known_to_autopilot: track.is_known_to_autopilot,
+            threat_rank,
         }
     };
     conflicts.into_iter().map(convert_conflict).collect()

@@ -191,6 +191,6 @@ fn check_destinations(config: &UdpConfig, interface: Option<&str>) -> anyhow::Re
     Ok(expects_echo)
 }
 
-fn resembles_broadcast(address: Ipv4Addr) -> bool {
+pub(super) fn resembles_broadcast(address: Ipv4Addr) -> bool {
     address.octets()[3] == u8::MAX && !address.is_loopback()
 }

@@ -1,7 +1,7 @@
 //! The UDP radio's sockets.
 
 use std::io::IoSliceMut;
-use std::net::{SocketAddrV4, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::num::NonZeroU32;
 use std::os::fd::AsRawFd;
 use std::time::{Duration, UNIX_EPOCH};
@@ -13,6 +13,7 @@ use nix::sys::time::TimeSpec;
 use socket2::{InterfaceIndexOrAddress, Socket};
 
 use super::UdpConfig;
+use super::network::resembles_broadcast;
 use crate::udp_socket::create_udp_socket;
 
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
@@ -97,17 +98,27 @@ fn open_receive_socket(config: &UdpConfig, interface: Option<&str>) -> anyhow::R
             .join_multicast_v4_n(group, &InterfaceIndexOrAddress::Index(interface_index))
             .with_context(|| format!("cannot join {group}; set interface to the radio's"))?;
     }
-    let address = config.get_listen_address();
+    let address = select_bind_address(config);
     socket
         .bind(&address.into())
         .with_context(|| format!("cannot listen on {address}"))?;
     Ok(socket.into())
 }
 
+/// A socket on one of the host's addresses receives neither a group nor a broadcast.
+fn select_bind_address(config: &UdpConfig) -> SocketAddrV4 {
+    let listen = config.get_listen_address();
+    let addresses = || config.destinations.iter().map(|address| *address.ip());
+    let is_shared = addresses().any(|address| address.is_multicast() || address.is_broadcast())
+        || addresses().all(|address| resembles_broadcast(address) && !address.is_loopback());
+    match is_shared && !addresses().any(|address| address == *listen.ip()) {
+        true => SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, listen.port()),
+        false => listen,
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use std::net::Ipv4Addr;
-
     use super::*;
 
     #[test]
