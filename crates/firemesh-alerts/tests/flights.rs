@@ -59,3 +59,12 @@ fn flight_ends_a_stand_down_until_it_is_set_again() {
         }
     }
 }
+
+/// Known issue: "A drone at rest that is not".
+#[test]
+#[should_panic(expected = "a hover counted as rest")]
+fn hover_ends_a_stand_down_at_a_node_that_has_not_seen_the_flight() {
+    let hover = |_| [150.0, 0.0, 50.0];
+    let is_stood_down = apply_track(&mut FlightDetector::default(), -60, true, hover);
+    assert!(!is_stood_down, "a hover counted as rest");
+}

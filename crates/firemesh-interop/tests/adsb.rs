@@ -304,3 +304,13 @@ fn aircraft_of_an_undefined_emitter_type_is_read() {
         assert_eq!(decode_adsb_vehicle(&message).unwrap().address.0, 0xA1B2C3);
     }
 }
+
+/// Known issue: "Late or missing ADS-B tracks".
+#[test]
+#[should_panic(expected = "the delay counted as a step")]
+fn lasting_delay_that_begins_under_an_empty_sky_counts() {
+    let mut reader = BaseStationReader::default();
+    let ages_s = [(0, 0), (66, 60), (69, 63)]
+        .map(|(arrival_s, sent_s)| measure_age_s(&mut reader, arrival_s, sent_s, CLOCK_OFFSET_MS));
+    assert_eq!(ages_s, [0.0, 6.0, 6.0], "the delay counted as a step");
+}
