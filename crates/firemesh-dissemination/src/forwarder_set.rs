@@ -74,6 +74,17 @@ impl Topology {
         self.blocked[second.to_index()].push(first);
     }
 
+    /// Blocks each link of `unit` that a forwarder set could use, except those to `heard`.
+    pub fn block_links_except(&mut self, unit: UnitId, heard: &[UnitId]) {
+        let others = (self.known.ones())
+            .filter(|other| self.is_in_range(unit.to_index(), *other, MAX_BRIDGE_RATIO))
+            .map(|other| UnitId(other as u16))
+            .filter(|other| *other != unit && !heard.contains(other));
+        for other in Vec::from_iter(others) {
+            self.block_link(unit, other);
+        }
+    }
+
     pub fn get_distance_m(&self, first: usize, second: usize) -> Option<f32> {
         (self.known.contains(first) && self.known.contains(second))
             .then(|| self.compute_square_m(first, second).sqrt())

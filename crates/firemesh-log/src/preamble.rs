@@ -40,8 +40,15 @@ pub struct LinkReport {
     /// The distance of the farthest crew and drone that it hears, on a logarithmic scale. Zero
     /// means none.
     pub range_codes: [u8; 2],
-    /// The units that should be in range and are not heard, in increasing order.
+    /// The units that should be in range and are not heard, in increasing order. A list that
+    /// contains its signer is inverted: the signer hears only the units in it.
     pub unheard: Vec<UnitId>,
+}
+
+impl LinkReport {
+    pub fn is_inverted(&self, signer: UnitId) -> bool {
+        self.unheard.contains(&signer)
+    }
 }
 
 impl Checkpoint {

@@ -39,7 +39,7 @@ const MAX_STEADY_GROWTH: f64 = 1.02;
 const MAX_ENROLMENT_IDLE_SHARE: f64 = 0.15;
 /// A larger roster can fill the channel so that a node hears only few of its units.
 const MAX_SMALL_ROSTER_COUNT: usize = 200;
-const MIN_LARGE_UNIT_COUNT: f64 = 200.0;
+pub(crate) const MIN_LARGE_UNIT_COUNT: f64 = 200.0;
 
 pub struct Load {
     radio: RadioProfile,
@@ -356,7 +356,7 @@ impl Load {
         self.timing.get_max_signing_interval() + MAX_STRIDE - 2
     }
 
-    fn iter_sparse_strides(&self, proposals: &[u64]) -> impl Iterator<Item = u64> {
+    pub(crate) fn iter_sparse_strides(&self, proposals: &[u64]) -> impl Iterator<Item = u64> {
         let base = self.get_sparse_base();
         (proposals.iter())
             .map(move |proposal| proposal.saturating_sub(base))

@@ -83,6 +83,8 @@ pub struct ForwarderSelector {
     disturbance: Option<[Slot; 2]>,
     /// Until then the node acts as a forwarder of every round, whatever the forwarder set says.
     pub forced_round: u64,
+    /// True while an inverted link report lists this node, so that no drone may be able to replace it.
+    pub has_dependent_unit: bool,
     /// The same, on spare airtime. It ends as soon as frames wait for the air.
     pub spare_round: u64,
     /// True while the node is new, in a mesh that had no drones with reported ranges when it joined.
@@ -120,6 +122,7 @@ impl ForwarderSelector {
             neighbour_count: 0,
             disturbance: None,
             forced_round: 0,
+            has_dependent_unit: false,
             spare_round: 0,
             is_measuring: true,
             adopted_round: 0,
@@ -453,18 +456,22 @@ impl ForwarderSelector {
         }
         let candidates = self.select_candidates(&known, slot);
         let mut blocked = vec![Vec::new(); unit_count];
+        let mut inverted_reports = Vec::new();
         let mut range_codes: [Vec<u8>; 3] = Default::default();
         for unit in known.ones() {
             let Some(link_report) = &self.sites[unit].link_report else {
                 continue;
             };
-            for other in link_report
-                .unheard
-                .iter()
-                .filter(|other| other.to_index() < unit_count)
-            {
-                blocked[unit].push(*other);
-                blocked[other.to_index()].push(UnitId(unit as u16));
+            let signer = UnitId(unit as u16);
+            if link_report.is_inverted(signer) {
+                inverted_reports.push((signer, &link_report.unheard));
+            } else {
+                for other in
+                    (link_report.unheard.iter()).filter(|other| other.to_index() < unit_count)
+                {
+                    blocked[unit].push(*other);
+                    blocked[other.to_index()].push(signer);
+                }
             }
             for (kind, code) in iter_link_codes(link_report.range_codes, drones.contains(unit)) {
                 range_codes[kind].push(code);
@@ -522,6 +529,11 @@ impl ForwarderSelector {
             ranges_m,
             blocked,
         };
+        self.has_dependent_unit = (inverted_reports.iter())
+            .any(|(signer, heard)| *signer != self.own_unit && heard.contains(&self.own_unit));
+        for (signer, heard) in inverted_reports {
+            self.topology.block_links_except(signer, heard);
+        }
         self.topology.remove_unheard_drones();
     }
 

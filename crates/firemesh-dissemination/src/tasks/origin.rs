@@ -15,6 +15,7 @@ use crate::define_context;
 use crate::forwarder_set::compute_rendezvous_hash;
 use crate::parameters::*;
 use crate::rounds::RoundTiming;
+use crate::state::load::MIN_LARGE_UNIT_COUNT;
 use crate::state::peers::Peer;
 use crate::state::sectors::is_safely_linked;
 use crate::state::sparse::find_signing_phase;
@@ -22,6 +23,7 @@ use crate::tasks::clusters::choose_cluster_collector;
 use crate::tasks::collector::Collector;
 use crate::tasks::failover::has_forwarder_failed;
 use crate::tasks::link_reporter::LinkReporter;
+use crate::tasks::uplink_fallback::{RunOutcome, UplinkFallback};
 use crate::wire::broadcast::Broadcast;
 use crate::wire::uplink::Uplink;
 
@@ -41,6 +43,7 @@ pub struct Origin {
     unconfirmed: Vec<(Slot, UnitId)>,
     /// The collectors that lost a run, once for each, and until when that counts.
     failures: Vec<(UnitId, Ms)>,
+    fallback: UplinkFallback,
 }
 
 struct OwnRun {
@@ -192,6 +195,9 @@ impl Origin {
             })
         });
         run.send_uplink(context);
+        if self.fallback.is_active() && run.sent_count > 1 && context.is_loss_likely() {
+            run.send_untagged_copy(context);
+        }
         (run.step, run.due_ms) = match copy_count {
             1 => (Step::AwaitPoll, run.start_timeout(context)),
             _ => (
@@ -347,6 +353,9 @@ impl Origin {
         self.was_last_bundled = last
             .as_ref()
             .is_none_or(|run| is_bundled(context, &run.bundle));
+        if let Some(outcome) = last.as_ref().and_then(|run| run.get_outcome(context)) {
+            (self.fallback).count_run(outcome, signing_interval as Ms * context.timing.slot_ms);
+        }
         let lost = last.filter(|_| !self.was_last_bundled);
         if let Some(run) = lost.as_ref().filter(|run| run.step == Step::AwaitBundle) {
             self.unconfirmed
@@ -419,18 +428,42 @@ impl OwnRun {
             .filter(|_| !context.timing.is_sparse)
             .and_then(|unit| choose_backup(context, slot, unit));
         let backup_key = key.and(backup).and_then(|unit| context.get_send_key(unit));
-        let radio = &context.link.radio;
         // Without a collector, the frame is for any forwarder that overhears it.
         let frame = Uplink::encode(
             &self.bundle,
-            radio.is_flooded(context.now_ms)
-                || context.now_ms - radio.polluted_ms < FLOOD_MEMORY_MS,
+            needs_tagged_broadcasts(context),
             (self.collector).and_then(|unit| context.peers.to_peer_time_ms(unit, context.now_ms)),
             &Vec::from_iter(key.into_iter().chain(backup_key)),
         );
         tracing::debug!(collector = ?self.collector.map(|unit| unit.0), age_ms = context.get_slot_age_ms(slot), "uplink sent");
         (self.sent_ms, self.sent_count) = (context.now_ms, self.sent_count.saturating_add(1));
         context.transmit(frame, FrameType::Uplink, Ticket::Uplink);
+    }
+
+    /// Any node that overhears it may bundle it. Without a collector, the uplink itself has no tag.
+    fn send_untagged_copy(&self, context: &mut Context) {
+        if self.collector.is_some() {
+            let frame = Uplink::encode(&self.bundle, needs_tagged_broadcasts(context), None, &[]);
+            context.transmit(frame, FrameType::Uplink, Ticket::None);
+        }
+    }
+
+    /// Returns `None` if a partition, jamming or a full channel may explain a loss.
+    fn get_outcome(&self, context: &Context) -> Option<RunOutcome> {
+        if self.step == Step::AwaitBundle {
+            return Some(RunOutcome::Acknowledged);
+        }
+        if is_bundled(context, &self.bundle) {
+            return Some(RunOutcome::Bundled);
+        }
+        let is_receiving = context.now_ms - context.peers.heard_ms < COLLECTOR_TIMEOUT_MS
+            && context.peers.frame_loss < Some(DISTURBED_LOSS)
+            && !context.timing.is_sparse;
+        // In a large fleet a heal loses runs too, and the copies may prolong it.
+        let is_fleet_small =
+            (context.selector.topology.known.count_ones(..) as f64) < MIN_LARGE_UNIT_COUNT;
+        (self.sent_count > 0 && is_receiving && is_fleet_small && context.is_loss_likely())
+            .then_some(RunOutcome::Lost)
     }
 
     /// Returns how many copies to send without waiting for a poll. Few origins lose many frames in a
@@ -572,6 +605,11 @@ impl OwnRun {
         self.repair_due_ms = context.get_repair_ms() + wait_ms;
         (self.step, self.due_ms) = (Step::AwaitBundle, context.now_ms + wait_ms);
     }
+}
+
+fn needs_tagged_broadcasts(context: &Context) -> bool {
+    let radio = &context.link.radio;
+    radio.is_flooded(context.now_ms) || context.now_ms - radio.polluted_ms < FLOOD_MEMORY_MS
 }
 
 /// Returns whether a repeat without evidence fits the channel, on which frames have arrived since `sent_ms`.

@@ -11,7 +11,7 @@ const SLOT_MS: i64 = 500;
 const DEADLINE_MS: i64 = 3000;
 
 /// Each letter of `kinds` is a drone or a crew.
-fn start_mesh(kinds: &str, frame_loss: f64, seed: u8) -> Mesh {
+pub fn start_mesh(kinds: &str, frame_loss: f64, seed: u8) -> Mesh {
     let to_kind = |letter| match letter {
         'd' => UnitKind::Drone,
         _ => UnitKind::Crew,
@@ -41,7 +41,7 @@ fn form_chain(mesh: &mut Mesh) {
 
 /// Checks every 100 ms for how long any node has lacked an update.
 #[track_caller]
-fn assert_on_time(mesh: &mut Mesh, duration_s: u64) {
+pub fn assert_on_time(mesh: &mut Mesh, duration_s: u64) {
     let measure_wait_ms = |_| {
         (0..20).for_each(|_| mesh.run_step());
         let entries = (mesh.nodes.iter())

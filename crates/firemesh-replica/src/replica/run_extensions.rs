@@ -10,7 +10,10 @@ pub fn report_health(run: &Run, outputs: &mut Vec<Output>) {
     if let Some(preamble) = &run.preamble
         && let Some(health) = preamble.extension.health
     {
-        let link_report = preamble.link_report.clone().unwrap_or_default();
+        let mut link_report = preamble.link_report.clone().unwrap_or_default();
+        if link_report.is_inverted(run.certificate.key.unit) {
+            link_report.unheard.clear();
+        }
         let report = HealthReport {
             key: run.certificate.key,
             sequence: run.updates[0].slot(),

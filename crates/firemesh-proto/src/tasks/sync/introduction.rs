@@ -16,6 +16,8 @@ use crate::parameters::*;
 /// The wait before a certificate is sent again. It doubles up to the limit.
 const INTERVAL_MS: Ms = 150;
 const MAX_INTERVAL_MS: Ms = 1200;
+/// The limit for a node that receives nothing, which may repeat it for hours.
+const MAX_BLIND_INTERVAL_MS: Ms = 4000;
 /// After a key change the unit's updates have a deadline, so the wait stays at this during this many attempts.
 const PROMPT_INTERVAL_MS: Ms = 225;
 const PROMPT_ATTEMPT_COUNT: u32 = 16;
@@ -63,6 +65,8 @@ pub struct Introduction {
     sent_ms: Ms,
     /// The pushes since then that its own should have preceded.
     overtaken_count: u32,
+    /// Since when `is_unconfirmed` has been true.
+    unconfirmed_since_ms: Option<Ms>,
     stamp_search: StampSearch,
 }
 
@@ -80,6 +84,7 @@ impl Default for Introduction {
             pushed_ms: NEVER,
             sent_ms: NEVER,
             overtaken_count: 0,
+            unconfirmed_since_ms: None,
             stamp_search: StampSearch::default(),
         }
     }
@@ -89,6 +94,13 @@ fn get_own_record(context: &Context) -> HeldRecord {
     HeldRecord::from_record(&Record::Certificate(
         context.replica.identity.certificate.clone(),
     ))
+}
+
+/// Returns whether the node has signed a run or a message, and no neighbour has returned its head.
+fn is_unconfirmed(context: &Context) -> bool {
+    let replica = &context.replica;
+    (replica.ledger.get_head(context.get_own_unit())).is_none_or(|head| head.received_slot == 0)
+        && !(replica.own_log.get_segment().is_empty() && replica.spread.unconfirmed_ids.is_empty())
 }
 
 impl Introduction {
@@ -191,7 +203,15 @@ impl Introduction {
         let is_doubted = now_ms - self.doubt_ms < ROUND_MS
             && now_ms - self.certificate_ms > ROUND_MS
             && self.doubt_budget.has_balance(context.time.now);
-        if !(is_new || is_requested || is_doubted) || !context.replica.directory.is_current(key) {
+        let is_justified = is_new || is_requested || is_doubted;
+        self.unconfirmed_since_ms =
+            is_unconfirmed(context).then(|| self.unconfirmed_since_ms.unwrap_or(now_ms));
+        // Its roster may be newer than any other, and no request reaches a node that receives nothing.
+        let is_blind = !is_justified
+            && (self.unconfirmed_since_ms).is_some_and(|since_ms| {
+                now_ms - since_ms.max(context.peers.heard_ms) >= STARTUP_MS
+            });
+        if !(is_justified || is_blind) || !context.replica.directory.is_current(key) {
             self.backoff.take_if(|(due_ms, _)| now_ms >= *due_ms);
             return;
         }
@@ -232,10 +252,12 @@ impl Introduction {
             context.is_due(now_ms + STAMP_STEP_INTERVAL_MS);
             return;
         };
+        let doubled_ms = INTERVAL_MS << (2 + attempt_count.min(8));
         let wait_ms = match key.epoch > 0 && attempt_count < PROMPT_ATTEMPT_COUNT {
             true => PROMPT_INTERVAL_MS,
             false if is_in_burst => BURST_INTERVAL_MS,
-            false => MAX_INTERVAL_MS.min(INTERVAL_MS << (2 + attempt_count.min(8))),
+            false if is_blind => MAX_BLIND_INTERVAL_MS.min(doubled_ms),
+            false => MAX_INTERVAL_MS.min(doubled_ms),
         };
         let due_ms = now_ms + context.rng.random_range(wait_ms / 2..wait_ms * 3 / 2);
         context.is_due(due_ms);
@@ -243,7 +265,11 @@ impl Introduction {
             (Some((due_ms, attempt_count + 1)), Some(key.epoch), NEVER);
         (self.sent_ms, self.overtaken_count) = (now_ms, 0);
         self.doubt_budget
-            .charge(if is_new || is_requested { 0.0 } else { 1.0 });
+            .charge(if is_new || is_requested || is_blind {
+                0.0
+            } else {
+                1.0
+            });
         sender.send_directly(
             context,
             &record,
