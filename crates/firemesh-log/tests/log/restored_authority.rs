@@ -382,6 +382,23 @@ fn rotation_that_was_never_submitted_reaches_no_later_device() {
 }
 
 #[test]
+#[should_panic(expected = "the identity revokes the unit that has this id in the mesh")]
+fn identity_of_an_old_copy_revokes_no_other_unit() {
+    let mut operator = Operator::new(1, 2);
+    let mut copy = Authority::decode(&operator.authority.encode()).unwrap();
+    operator.enroll_unit();
+    let working_key = operator.identities[2].certificate.key;
+    let other = (copy.enroll("Dozer", UnitKind::Crew, &[201; 32])).unwrap();
+    (copy.revoke(&[other.certificate.key.unit], 0, &[203; 32])).unwrap();
+    let identity = copy.rotate(UnitId(1), 0, &[202; 32]).unwrap();
+    let is_revocation = |record: &Record| matches!(record, Record::Revocation(revocation) if revocation.key == working_key);
+    assert!(
+        !identity.hop_key_records.iter().any(is_revocation),
+        "the identity revokes the unit that has this id in the mesh"
+    );
+}
+
+#[test]
 #[should_panic(expected = "the identity has the hop key without its rotation")]
 fn identity_carries_the_rotation_of_each_hop_key() {
     let mut operator = Operator::new(1, 3);

@@ -25,6 +25,7 @@ use self::segment::{
     Corrections, Segment, decode_bundles, find_last_slot, list_segments, measure_idle_time,
     read_corrections, select_bundles,
 };
+use crate::clock::read_wall_clock_ms;
 use crate::storage::{
     LoggedMessages, format_file_name, has_state_file, ignore_not_found, is_set_aside_for_another,
     read_authority_key, read_message_log,
@@ -138,9 +139,9 @@ impl<'a> HistoryReader<'a> {
     /// Returns the end of the history, plus the time for which nothing has been added, if that is a gap.
     pub fn estimate_present_ms(&self) -> io::Result<Option<UnixMs>> {
         let idle_ms = measure_idle_time(self.state_directory)?.as_millis();
-        let idle_ms = Some(UnixMs::try_from(idle_ms).unwrap_or(UnixMs::MAX))
-            .filter(|idle_ms| *idle_ms > export::MAX_POSITION_INTERVAL_MS);
-        Ok((self.get_end_time_ms()).map(|end_ms| end_ms.saturating_add(idle_ms.unwrap_or(0))))
+        let idle_ms = UnixMs::try_from(idle_ms).unwrap_or(UnixMs::MAX);
+        let wall_clock_ms = read_wall_clock_ms();
+        Ok((self.get_end_time_ms()).map(|end_ms| add_idle_time(end_ms, idle_ms, wall_clock_ms)))
     }
 
     /// Returns the start of the oldest segment, filled or not.
@@ -335,4 +336,35 @@ pub fn verify_contents(directory: &Path, roster: &Roster) -> Option<bool> {
         fs::read(directory.join(format_file_name(StateFile::Records))).unwrap_or_default();
     let history = HistoryReader::open(directory, roster).ok();
     verify_any_record(roster, &records).max(history.and_then(|reader| reader.verify_sample()))
+}
+
+/// `idle_ms` is too long if the clock that dated the file was behind this one, as that of a device
+/// without a clock battery is. So a `wall_clock_ms` that is not before `end_ms` bounds the result.
+fn add_idle_time(end_ms: UnixMs, idle_ms: UnixMs, wall_clock_ms: UnixMs) -> UnixMs {
+    let idle_ms = match wall_clock_ms.saturating_sub(end_ms) {
+        elapsed_ms @ 0.. => idle_ms.min(elapsed_ms),
+        _ => idle_ms,
+    };
+    match idle_ms > export::MAX_POSITION_INTERVAL_MS {
+        true => end_ms.saturating_add(idle_ms),
+        false => end_ms,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_of_a_clock_that_was_behind_does_not_move_the_present_into_the_future() {
+        const END_MS: UnixMs = 1_800_000_000_000;
+        for (idle_ms, wall_clock_ms, expected_ms) in [
+            (END_MS, END_MS + 60_000, END_MS + 60_000),
+            (END_MS, END_MS + 1000, END_MS),
+            (60_000, 2 * END_MS, END_MS + 60_000),
+            (60_000, 100_000, END_MS + 60_000),
+        ] {
+            assert_eq!(add_idle_time(END_MS, idle_ms, wall_clock_ms), expected_ms);
+        }
+    }
 }

@@ -168,10 +168,10 @@ fn parse_unit_list(name: &str, text: &str) -> anyhow::Result<Vec<Result<UnitRow,
                     .kind_columns
                     .iter()
                     .map(|column| row.get_field(*column));
-                let count = if error == KindError::Disagreement {
-                    usize::MAX
-                } else {
-                    1
+                // If the first column is valid, the cause is in another.
+                let count = match parse_kind(row.get_field(table.kind_columns[0])) {
+                    Ok(_) => usize::MAX,
+                    Err(_) => 1,
                 };
                 let kind = Vec::from_iter(kinds.take(count)).join(", ");
                 let advice = error.get_advice();
@@ -221,8 +221,15 @@ impl Table {
         surplus.map(String::as_str).or_else(|| {
             certified.find_map(|column| {
                 let follows_kind = self.kind_columns.contains(&column?.checked_sub(1)?);
-                (row.get_optional_field(column))
-                    .filter(|field| follows_kind && field.to_lowercase().starts_with("type "))
+                let field = row.get_optional_field(column).filter(|_| follows_kind)?;
+                let text = field.to_lowercase();
+                let size_class = text.strip_prefix("type ")?;
+                // A role may be a job title such as "Type 3 Incident Commander", unlike "Type 2 IA".
+                let is_job_title = column == columns.role
+                    && size_class.contains(|letter: char| {
+                        letter.is_alphabetic() && !"aivx".contains(letter)
+                    });
+                (!is_job_title).then_some(field)
             })
         })
     }
@@ -309,7 +316,7 @@ fn find_second_list(table: &Table) -> Option<usize> {
 }
 
 /// Returns the first line with a name beside a kind in columns that are not the list's: under no
-/// heading, or under a kind heading that is repeated or stands beyond an empty one.
+/// heading, or under a kind heading that is repeated or that an empty one separates from the list's own.
 fn find_second_unit(table: &Table, headings: &[String]) -> Option<usize> {
     let get_heading = |column: usize| headings.get(column).map_or("", String::as_str);
     let OptionalColumns {
@@ -321,11 +328,15 @@ fn find_second_unit(table: &Table, headings: &[String]) -> Option<usize> {
     let may_have_name = |column: usize| {
         !own_columns.contains(&Some(column)) && !KIND_HEADINGS.contains(&get_heading(column))
     };
-    let is_second_kind = |column: usize| {
+    let count_gaps = |column: usize| {
         let between = column.min(table.callsign_column)..column.max(table.callsign_column);
+        (between.filter(|column| get_heading(*column).is_empty())).count()
+    };
+    let own_gap_count = table.kind_columns.iter().copied().map(count_gaps).min();
+    let is_second_kind = |column: usize| {
         KIND_HEADINGS.contains(&get_heading(column))
             && (headings[..column].contains(&headings[column])
-                || table.kind_columns.len() > 1 && headings[between].iter().any(String::is_empty))
+                || Some(count_gaps(column)) > own_gap_count)
     };
     let kind_columns =
         BTreeSet::from_iter((0..headings.len()).filter(|column| is_second_kind(*column)));
@@ -461,6 +472,9 @@ mod tests {
             "Call Sign,Kind,Type\nEngine 7,Equipment,Engine\n007,Equipment,UAS",
             "Call Sign,Kind,Type\nEngine 7,Equipment,6\n007,drone,Helicopter,,",
             "Call Sign,Type,Leader,Position,\nEngine 7,Engine,J. Smith,Engine Boss,late\n007,UAS",
+            "Call Sign,Kind,Role\nEngine 7,Overhead,Type 3 Incident Commander\n007,UAS,Type 4 UAS",
+            "Call Sign,,Agency,Kind,Type\nEngine 7,,USFS,Engine,6\n007,,BLM,UAS,3",
+            "Call Sign,,Kind,Type,Leader\nEngine 7,,Equipment,Engine,J. Smith\n007,,UAS,3",
             "callsign\tkind\r\"Engine\u{a0}7\"\tcrew\r007\u{a0}\tdrone\r",
         ] {
             let units = parse_unit_list("units.csv", text).unwrap();
@@ -565,7 +579,15 @@ mod tests {
             ),
             (
                 "Call Sign,Kind,Type\nA,Equipment,Fixed Wing",
-                "write aircraft for",
+                "kind is \"Equipment, Fixed Wing\"; write aircraft for",
+            ),
+            (
+                "Call Sign,,Kind,,Unit,Type\nA,,crew,,B,Engine",
+                ":2: there is a second list",
+            ),
+            (
+                "Call Sign,Type,Role,Division\nA,Hand Crew, Type 2 IA,command,",
+                ":2: \"Type 2 IA\" has no column",
             ),
             (
                 "Call Sign,Kind,Type\nA,Crew,UAS",
