@@ -27,6 +27,7 @@ The problem, the options with their numbers, and the choice. These shaped today'
 - [A link that comes up between two groups](new-link-between-groups.md)
 - [Earlier pulls near the deadline](earlier-pulls.md)
 - [Agreeing on the forwarder set](set-agreement.md)
+- [Emergencies and key changes waited behind positions](records-behind-positions.md)
 
 ### IP radios
 
@@ -61,6 +62,7 @@ The problem, the options with their numbers, and the choice. These shaped today'
 - [Auditing a history that does not fit in memory](history-beyond-memory.md)
 - [Lies that no proof can show](lies-without-a-proof.md)
 - [Certificates after a rotation](certificates-after-a-rotation.md)
+- [Design: witnesses for the messages of a retired key](retired-keys-design.md)
 
 ### Time, records and restarts
 
@@ -120,6 +122,7 @@ The problem, the options with their numbers, and the choice. These shaped today'
 - [Open bugs kept CI from passing](expected-failures.md)
 - [CI's wall time](ci-time.md)
 - [Real-process tests that failed now and then](intermittent-tests.md)
+- [Limits on the total of five seeds](totals-of-five-seeds.md)
 
 ## Designs that lost
 
@@ -217,6 +220,9 @@ How each was found, its cause, and its fix or why it has none.
 - [Bursts that hit each node at another time cut a chain](staggered-bursts.md)
 - [On IP radios an uplink without a poll was sent once or twice](too-few-uplinks-without-a-poll.md)
 - [A viewer on the radio missed updates](viewer-missed-updates.md)
+- [Dialling kept a slow link down](backhaul-dialling.md)
+- [The backhaul lost or blamed what honest peers sent](backhaul-honest-peers.md)
+- [A panic left the node half alive](panic-in-a-node-thread.md)
 
 ### Last positions and restarts
 
@@ -230,6 +236,7 @@ How each was found, its cause, and its fix or why it has none.
 - [A restarted node shows a silent unit late while others come and go](silent-unit-while-units-return.md)
 - [Different rosters hid silent units](silent-units-hidden-by-rosters.md)
 - [A superseded head was sent at a heal](superseded-head-at-a-heal.md)
+- [A reused device's position went backwards](reused-device-kept-its-counter.md)
 
 ### Time
 
@@ -262,6 +269,8 @@ How each was found, its cause, and its fix or why it has none.
 - [Updates reached the disk before their time did](time-stored-after-its-updates.md)
 - [Two late receivers keep each other's delay](two-late-receivers.md)
 - [A wrong time was adopted against all peers](wrong-time-adopted-against-peers.md)
+- [Stopped receivers, followers and drift](stopped-receivers-and-drift.md)
+- [Three limits of the time, tried again](lost-counters-and-replays.md)
 
 ### Forks, proofs and blame
 
@@ -349,6 +358,21 @@ How each was found, its cause, and its fix or why it has none.
 - [A unit list lost rows with exit status 0](unit-list-dropped-rows.md)
 - [A withdrawal under a retired key](withdrawal-under-a-retired-key.md)
 - [Orders and zones under a wrong time](messages-under-a-wrong-time.md)
+- [A hop key spread without its revocations, and `submit` confirmed what it could not spread](hop-key-spread-without-a-revocation.md)
+- [An old copy of the authority hit working units, and `sync` gave false all-clears](old-authority-hit-working-units.md)
+- [Unit lists were misread without a word](unit-lists-were-misread.md)
+
+### Messages and zones
+
+- [The emergency of a retired device never arrived](alarms-of-a-retired-device.md)
+- [A new node got open emergencies and safety zones last](catch-up-ignored-harm.md)
+- [Zones and alerts that had ended came back or stayed](ended-zones-and-alerts-returned.md)
+- [A message without a time never ended, and a wrong time deleted messages](messages-without-a-time.md)
+- [Quotas displaced messages in force, and what had ended returned](quotas-displaced-messages-in-force.md)
+- [A message that the rate refused never crossed the backhaul](refused-messages-were-never-repaired.md)
+- [A renewal removed zones, and outlasted their withdrawal](renewal-removed-zones.md)
+- [Messages under a retired key: one policy](retired-keys-one-policy.md)
+- [A word was read as an option, and a name as another unit](words-and-names-on-the-command-line.md)
 
 ### Alerts
 
@@ -365,6 +389,7 @@ How each was found, its cause, and its fix or why it has none.
 - [Drones of unknown height or with old positions displaced a measured conflict](uncertain-drones-displaced-conflict.md)
 - [A running unit that never had a fix was never overdue](unit-without-a-first-fix.md)
 - [An unknown velocity or climb counted as standing still](unknown-motion.md)
+- [An acknowledged drop zone hid the next one](acknowledged-zone-hid-the-next.md)
 
 ### Receivers and autopilots
 
@@ -412,6 +437,10 @@ How each was found, its cause, and its fix or why it has none.
 - [Traffic reports put a level drone far below the autopilot](traffic-offset-while-the-height-is-disputed.md)
 - [A `udpout` link never recovered, and never started for NMEA](udpout-link-never-reopened.md)
 - [The date in ZDA was lost](zda-date-not-read.md)
+- [ADS-B tracks were lost or misdated](adsb-tracks-lost-or-misdated.md)
+- [A missing unit was taken for a resting one](landed-without-evidence.md)
+- [Four faults of a node's inputs and outputs](old-gpsd-own-listen-address-and-zone-readers.md)
+- [One danger hid another from the pilot](one-danger-hid-another-from-the-pilot.md)
 
 ### Perimeter files
 
@@ -423,6 +452,7 @@ How each was found, its cause, and its fix or why it has none.
 - [Parts of a fire were dropped silently](perimeter-dropped-parts.md)
 - [A label with "no data" or "cloud cover" dropped the fire](perimeter-label-dropped-fire.md)
 - [Signed outlines crossed themselves](self-intersecting-outline.md)
+- [Zone files lost or misread shapes](zone-files-lost-or-misread-shapes.md)
 
 ### TAK clients
 
@@ -437,6 +467,9 @@ How each was found, its cause, and its fix or why it has none.
 - [The route check dropped CoT for a client on the same host](local-cot-client-refused.md)
 - [A large perimeter did not reach a tablet over Wi-Fi](perimeter-over-lossy-udp.md)
 - [Unicast CoT fell back to the radio](unicast-cot-on-the-radio.md)
+- [A TAK user's emergency was late or lost](tak-emergency-was-late-or-lost.md)
+- [Events to and from TAK vanished](tak-events-vanished.md)
+- [A web page, or any host, could sign through the CoT port](web-page-on-the-cot-port.md)
 
 ### The map and the API
 
@@ -457,6 +490,9 @@ How each was found, its cause, and its fix or why it has none.
 - [The metrics counted no crews in burned ground without a perimeter](metrics-without-perimeter.md)
 - [A slow reader got events that were 23 s old](slow-event-reader.md)
 - [Refusals lacked their cause, or were missing](unclear-refusals.md)
+- [Any account on a command node's host could give orders](any-account-could-give-orders.md)
+- [The map hid emergencies, warnings and changes](map-hid-what-had-changed.md)
+- [One press on the map was signed several times, or never](one-press-signed-several-times-or-never.md)
 
 ### History and the disk
 
@@ -478,6 +514,10 @@ How each was found, its cause, and its fix or why it has none.
 - [A node on a slow disk never signed](slow-disk-never-signed.md)
 - [One stalled sync paused signing](stalled-sync-paused-signing.md)
 - [A restart dropped the track that led up to a long silence](track-after-silence.md)
+- [The archive took every inode](archive-took-every-inode.md)
+- [Exports hid what they lacked, and called an honest one forged](export-hid-what-it-lacked.md)
+- [The fill read complete with history missing](fill-read-complete-with-history-missing.md)
+- [A full btrfs killed the node, and a frozen file system stopped it](picture-file-on-the-protocol-thread.md)
 
 ### Upgrades
 
@@ -488,6 +528,7 @@ How each was found, its cause, and its fix or why it has none.
 - [An upgrade lost a revoked crew's last position](upgrade-lost-a-revoked-unit.md)
 - [After an upgrade on a full disk, a restart ended the overdue alerts](upgrade-on-a-full-disk-loses-the-retired-units.md)
 - [An upgrade revived a replaced key](upgrade-revived-a-replaced-key.md)
+- [The upgrade deleted a hub's history](upgrade-deleted-a-hubs-history.md)
 
 ### Tools, tests and packaging
 
@@ -497,3 +538,4 @@ How each was found, its cause, and its fix or why it has none.
 - [Two browser tests failed now and then](intermittent-browser-tests.md)
 - [The package's manual had dead links, and loaded no new keys](packaged-manual.md)
 - [report.html showed an unscripted outage as a scripted kill](report-omits-unscripted-outage.md)
+- [Every local user could read the TAK Server's password](tak-password-readable-by-all.md)
