@@ -314,3 +314,24 @@ fn lasting_delay_that_begins_under_an_empty_sky_counts() {
         .map(|(arrival_s, sent_s)| measure_age_s(&mut reader, arrival_s, sent_s, CLOCK_OFFSET_MS));
     assert_eq!(ages_s, [0.0, 6.0, 6.0], "the delay counted as a step");
 }
+
+#[test]
+fn lines_with_random_digits_and_times_leave_only_recent_tracks() {
+    let template = "MSG,3,1,1,A1B2C3,1,,,2027/01/10,10:00:00.000,,5000,100,90,44.07,-121.3,0,,,,,";
+    let (mut reader, mut table) = (BaseStationReader::default(), AdsbTable::default());
+    for index in 0..20_000 {
+        let (mut line, now) = (template.as_bytes().to_vec(), get_time(index / 1000));
+        for random in (0..6).map(|draw| firemesh_types::mix_pair(index, draw) as usize) {
+            let byte = &mut line[random % template.len()];
+            if byte.is_ascii_hexdigit() {
+                *byte = b"0123456789-e"[(random >> 16) % 12];
+            }
+        }
+        if let Some(report) = reader.parse_line(now, CLOCK_OFFSET_MS, &line) {
+            table.add_report(now, report);
+        }
+    }
+    let tracks = table.list_tracks(get_time(20));
+    assert!((1..=MAX_TRACK_COUNT).contains(&tracks.len()));
+    assert!(tracks.iter().all(|track| track.age_ms <= 10_000));
+}

@@ -302,3 +302,14 @@ fn arming_without_motion_is_no_landing() {
     link.report_vehicle(FLYING, 3);
     assert_eq!(link.report_vehicle(PARKED, 3), Some(FlightPhase::Unmoved));
 }
+
+#[test]
+fn flight_whose_first_position_is_at_its_end_is_not_unmoved() {
+    let mut link = Link::default();
+    link.send_message(&MavMessage::HEARTBEAT(HEARTBEAT_DATA {
+        base_mode: MavModeFlag::MAV_MODE_FLAG_SAFETY_ARMED,
+        ..Default::default()
+    }));
+    link.now = link.now + Duration::from_secs(60);
+    assert_down(link.report_vehicle(PARKED, 3), "had no position");
+}

@@ -62,6 +62,8 @@ pub struct FlightMonitor {
 #[derive(Debug, Default)]
 struct Flight {
     takeoff_deg: Option<[f64; 2]>,
+    /// The arming, until the first position after it.
+    unlocated_since: Option<Monotonic>,
     touchdown: TouchdownMonitor,
 }
 
@@ -175,6 +177,7 @@ impl FlightMonitor {
     fn start_flight(&self, now: Monotonic, stored_takeoff_deg: Option<[f64; 2]>) -> Flight {
         let mut flight = Flight {
             takeoff_deg: stored_takeoff_deg.or(get_recent(now, self.ground_position_deg)),
+            unlocated_since: Some(now),
             ..Flight::default()
         };
         if stored_takeoff_deg.is_some() {
@@ -190,6 +193,10 @@ impl FlightMonitor {
             self.ground_position_deg = Some((now, position_deg));
         }
         if let Some(flight) = &mut self.flight {
+            // It may have flown before this position, so the lack of motion proves nothing.
+            if (flight.unlocated_since.take()).is_some_and(|time| now - time > MESSAGE_TIMEOUT) {
+                (flight.touchdown).observe_anomaly("its autopilot had no position".to_owned());
+            }
             (flight.touchdown).observe_estimate(now, estimate, !is_disarmed);
             // The node may have started between the arming and the takeoff.
             if is_on_ground && !flight.touchdown.has_moved() {
