@@ -21,7 +21,22 @@ The first test found that a shorter renewal in a full quota was outranked by its
 
 **Cost.** A new encoding, and version 5 of the state directory. A renewal sends no withdrawal, which halves its messages.
 
-**Open.** Another unit's zone, and a safety zone that must exclude a newly retired key, cannot keep its id, so that one renewal has the old gap.
+**Open.** Another unit's zone, a zone with an earlier expiry, and a safety zone that must exclude a newly retired key, cannot keep its id, so that one renewal has the old gap.
+
+## Regressions of the renewals
+
+A model that did not write the fixes found these on unchanged processes. 0.5.0 had none of them.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A safety zone was renewed for a shorter time and withdrawn. After that time a returning crew brought it back on every node, also without the withdrawal. | The revision and its withdrawal expired before the first version | A renewal with an earlier expiry is a new zone and a withdrawal, which lasts as long as the first version | `earlier_version_does_not_return_after_a_shorter_renewal_has_expired` |
+| A confirmed renewal from an old copy of the disk lost to an earlier one, so the zone ended early | Revisions were counted, and that disk lacked some | A renewal's revision is at least the zone's age in seconds | `renewal_from_an_old_disk_replaces_the_renewals_that_it_lacks` |
+| A client's repeat of its drawing silently undid `zone add --replaces` | Any replacement inherited the drawing's tag | Only an equal zone does | `repeated_drawing_does_not_undo_its_replacement` |
+
+Tombstones would keep a shortened zone's id. They were rejected, because every renewed zone would need one for 14 days: its last version does not show whether an earlier one lasts longer.
+The test of the whole quota had ended with a shorter renewal, and now extends twice. `revision_with_an_earlier_expiry_is_taken_into_a_full_quota` keeps its check of the quota.
+
+**Cost.** A shorter renewal has the gap and takes room in the quota, as in 0.5.0. A revision takes up to 5 bytes.
 
 ## The zone list hid the position's age
 

@@ -19,3 +19,6 @@ Requiring `<` first was rejected, because a relay that joins a stream in the mid
 `status_names_the_missing_input_from_of_a_port_that_other_hosts_reach`.
 
 **Cost.** After the upgrade a tablet's beacon is refused until its address is listed.
+
+**A regression.** A model that did not write the fix saw a 911 refused from a client on the node's own host, which had connected to the host's network address. Only loopback had counted as the own host.
+A client with the connection's local address now counts too. The test is `own_host_signs_by_default_from_its_network_address`.

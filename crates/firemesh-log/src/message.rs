@@ -61,7 +61,7 @@ struct Content {
 /// The error of the signer's time, or a zone's renewal. It is outside the id, so that receipts and withdrawals still apply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Correction {
-    revision: u16,
+    revision: u32,
     /// Is added to the content's time, or to 0 if it has none, and to a zone's expiry.
     offset_ms: i64,
     /// Is added to a zone's expiry too. It follows the other fields after `RENEWAL_PREFIX`.
@@ -126,8 +126,10 @@ impl SignedMessage {
     ) -> Option<Self> {
         let (_, _, content) = postcard::from_bytes::<(u8, u16, Content)>(&self.bytes).ok()?;
         let offset_ms = time_ms.checked_sub(content.time_ms.unwrap_or(0))?;
+        // A node on an old disk lacks its latest revisions, so the zone's age in seconds is the minimum.
+        let age_s = (offset_ms / 1000).clamp(0, i32::MAX.into()) as u32;
         let correction = Correction {
-            revision: self.correction.revision.checked_add(1)?,
+            revision: self.correction.revision.checked_add(1)?.max(age_s),
             offset_ms,
             extension_ms: expiry_ms
                 .checked_sub(content.body.get_zone()?.expiry_ms.checked_add(offset_ms)?)?,
@@ -184,8 +186,8 @@ impl SignedMessage {
         Ok(Self::new(certificate, content, correction, bytes, target))
     }
 
-    /// Counts the corrections of its dates, and its renewals.
-    pub fn get_revision(&self) -> u16 {
+    /// Rises with each correction of its dates and each renewal.
+    pub fn get_revision(&self) -> u32 {
         self.correction.revision
     }
 

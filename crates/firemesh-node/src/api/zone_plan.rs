@@ -77,7 +77,10 @@ pub(super) fn plan_zones(
             .map_or(file_tag, |(_, held)| held.drawing_tag);
         if let Some(id) = replaces {
             let replaced = (view.board.get_zone(id)).ok_or(MessageRefusal::UnknownMessage(id))?;
-            zone.drawing_tag = replaced.drawing_tag.or(zone.drawing_tag);
+            // A client's repeat of its drawing would undo a changed zone that had its tag.
+            if is_same_zone(replaced, &zone) {
+                zone.drawing_tag = replaced.drawing_tag.or(zone.drawing_tag);
+            }
             if view.board.get_cancellation(id).is_none() {
                 replaced_ids.insert(id);
             } else if !held_zones

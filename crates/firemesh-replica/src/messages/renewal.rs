@@ -12,7 +12,8 @@ use super::store::{Entry, MessageStore};
 /// Finds each zone of `bodies` that only renews one that `bodies` withdraws. Returns its next
 /// version by the index of the new zone, and `None` by that of the withdrawal, which it makes needless.
 ///
-/// A zone of another key, or one that must exclude a further key, cannot keep its id.
+/// A zone of another key, or one that must exclude a further key, cannot keep its id. Nor can one
+/// with an earlier expiry: only a withdrawal lasts long enough to keep the longer version from returning.
 pub(super) fn sign_renewals(
     store: &MessageStore,
     signatory: Signatory,
@@ -26,7 +27,8 @@ pub(super) fn sign_renewals(
         let mut candidates =
             (bodies.iter().enumerate()).filter(|(index, _)| !renewals.contains_key(index));
         let renewal = candidates.find_map(|(index, body)| {
-            let zone = body.get_zone().filter(|zone| zone.shape == held.shape)?;
+            let zone = (body.get_zone())
+                .filter(|zone| zone.shape == held.shape && zone.expiry_ms >= held.expiry_ms)?;
             let unchanged = Zone {
                 expiry_ms: held.expiry_ms,
                 ..zone.clone()

@@ -180,7 +180,7 @@ impl Entry {
     }
 
     /// Orders the encodings of one id. One key can make many valid signatures of one message.
-    fn get_version(&self) -> (KeyId, u16, &[u8]) {
+    fn get_version(&self) -> (KeyId, u32, &[u8]) {
         (
             self.get_message().key,
             self.signed.get_revision(),

@@ -165,12 +165,13 @@ fn largest_zone_fits_into_its_withdrawal() {
         kind: ZoneKind::NoFlyZone,
         name: "x".repeat(MAX_LABEL_BYTES),
         shape: ZoneShape::Polygon(vertices.collect()),
-        expiry_ms: UnixMs::MAX,
+        expiry_ms: UnixMs::MAX - (1 << 50),
         drawing_tag: Some(u32::MAX),
         excluded_keys: vec![LARGEST_KEY; MAX_EXCLUDED_KEY_COUNT],
     };
     let zone = fleet.sign(COMMAND, u64::MAX, MessageBody::Zone(zone.into()));
-    // Both numbers of its correction take ten bytes.
+    // Its revision takes five bytes, and both other numbers of its correction ten.
+    let zone = (zone.sign_renewal(&fleet.identities[COMMAND], 1 << 45, UnixMs::MAX)).unwrap();
     let time_ms = i64::MIN / 4 * 3;
     let zone = (zone.sign_renewal(&fleet.identities[COMMAND], time_ms, UnixMs::MAX)).unwrap();
     let withdrawal = fleet.cancel(COMMAND, &zone);
@@ -341,7 +342,7 @@ fn neighbour_lacks_no_zone_at_any_point_of_a_renewal_of_the_whole_quota() {
     let fleet = Fleet::enroll();
     let (mut node, mut author) = (fleet.start_node(), MessageAuthor::new([0; 32]));
     let (mut neighbour, mut ids) = (fleet.start_node(), Vec::new());
-    for lifetime_s in [100, 5000, 2000] {
+    for lifetime_s in [100, 2000, 5000] {
         let zones = (0..CREW_QUOTA).map(|number| create_spot_fire(number, lifetime_s));
         let bodies = Vec::from_iter(zones.chain(ids.iter().copied().map(create_withdrawal)));
         let new_ids = node.run_author(&fleet, |store, signatory| {
@@ -431,4 +432,72 @@ fn renewal_of_another_units_zone_leaves_no_gap() {
         1,
         "the withdrawal travels apart from the new zone"
     );
+}
+
+/// Returns the id of the new version.
+fn renew_spot_fire(fleet: &Fleet, node: &mut Node, id: MessageId, lifetime_s: i64) -> MessageId {
+    let bodies = [create_spot_fire(1, lifetime_s), create_withdrawal(id)];
+    let ids = node.run_author(fleet, |store, signatory| {
+        MessageAuthor::new([0; 32]).sign_bodies(store, signatory, &bodies)
+    });
+    ids.unwrap()[0]
+}
+
+#[test]
+fn earlier_version_does_not_return_after_a_shorter_renewal_has_expired() {
+    let (fleet, mut author) = (Fleet::enroll(), MessageAuthor::new([0; 32]));
+    let mut node = fleet.start_node();
+    let ids = node.run_author(&fleet, |store, signatory| {
+        author.sign_bodies(store, signatory, &[create_spot_fire(1, 900)])
+    });
+    let first_version = Vec::from_iter(node.list_shared()).remove(0);
+    renew_spot_fire(&fleet, &mut node, ids.unwrap()[0], 100);
+    node.time_ms = Some(NOW_MS + 200_000);
+    node.refresh();
+    node.merge_bytes(&first_version);
+    assert!(!node.list_shared().contains(&first_version));
+}
+
+#[test]
+fn renewal_from_an_old_disk_replaces_the_renewals_that_it_lacks() {
+    let fleet = Fleet::enroll();
+    let identity = &fleet.identities[COMMAND];
+    let first = fleet.sign(COMMAND, 0, create_zone(ZoneKind::SafetyZone, 100));
+    let sign_renewal = |zone: &SignedMessage, elapsed_s: i64| {
+        let time_ms = NOW_MS + elapsed_s * 1000;
+        (zone.sign_renewal(identity, time_ms, time_ms + 100_000)).unwrap()
+    };
+    let lost = sign_renewal(&sign_renewal(&first, 10), 20);
+    let latest = sign_renewal(&first, 30);
+    for versions in [[&lost, &latest], [&latest, &lost]] {
+        let mut node = fleet.start_node();
+        node.merge_slowly(versions);
+        node.assert_shares(&[&latest]);
+    }
+}
+
+#[test]
+fn revision_with_an_earlier_expiry_is_taken_into_a_full_quota() {
+    let fleet = Fleet::enroll();
+    let zones = Vec::from_iter(
+        (0..CREW_QUOTA).map(|number| fleet.sign(CREW, 0, create_spot_fire(number, 5000))),
+    );
+    let mut node = fleet.start_node();
+    node.merge_slowly(&zones);
+    let corrected = zones[0].sign_again(&fleet.identities[CREW], -60_000);
+    assert!(node.merge(&corrected.unwrap()));
+    assert_eq!(node.list_shared().len(), zones.len());
+}
+
+#[test]
+#[should_panic(expected = "the renewal is in effect")]
+fn withdrawal_outlasts_a_renewal_that_arrives_after_the_first_expiry() {
+    let fleet = Fleet::enroll();
+    let first = fleet.sign(COMMAND, 0, create_zone(ZoneKind::SafetyZone, 100));
+    let renewal = first.sign_renewal(&fleet.identities[COMMAND], NOW_MS, NOW_MS + 900_000);
+    let mut node = fleet.start_node();
+    node.merge(&fleet.cancel(1, &first));
+    node.time_ms = Some(NOW_MS + 200_000);
+    node.refresh();
+    assert!(!node.merge(&renewal.unwrap()), "the renewal is in effect");
 }

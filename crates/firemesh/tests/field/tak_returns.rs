@@ -116,6 +116,30 @@ fn renewed_zone_follows_its_drawing_and_a_stale_renewal_is_refused() {
 }
 
 #[test]
+fn repeated_drawing_does_not_undo_its_replacement() {
+    let (fleet, receiver) = (
+        Fleet::enroll_units(UNIT_LIST),
+        Receiver::start_stationary(4.0),
+    );
+    let base = start_base(&fleet, &receiver);
+    let mut client = CotClient::connect(&base);
+    let drawing = format_circle("first", "SZ 1", 300);
+    client.send_text(&drawing);
+    let mut replacement = format_renewal(&wait_for_zones(&base, &["SZ 1"])[0]);
+    replacement["zones"][0]["radius_m"] = json!(50);
+    post_json(&base, "/v1/zones", &replacement);
+    // Events are handled in order, so the second zone shows that the repeat has been handled.
+    client.send_text(&(drawing + &format_circle("second", "SZ 1", 70)));
+    let radii = wait_until("the second drawing is a zone", STARTUP_TIMEOUT, || {
+        let zones = base.get_json("/v1/zones");
+        let radii = (zones["features"].as_array()?.iter())
+            .filter_map(|zone| zone["properties"]["radius_m"].as_f64());
+        Some(Vec::from_iter(radii)).filter(|radii| radii.contains(&70.0))
+    });
+    assert!(radii.len() == 2 && radii.contains(&50.0), "{radii:?}");
+}
+
+#[test]
 fn second_import_revives_no_zone_and_moves_one_that_has_changed() {
     let (fleet, receiver) = (
         Fleet::enroll_units(UNIT_LIST),
