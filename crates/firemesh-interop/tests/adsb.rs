@@ -335,3 +335,32 @@ fn lines_with_random_digits_and_times_leave_only_recent_tracks() {
     assert!((1..=MAX_TRACK_COUNT).contains(&tracks.len()));
     assert!(tracks.iter().all(|track| track.age_ms <= 10_000));
 }
+
+#[test]
+fn corrected_receiver_clock_may_be_slightly_ahead_of_the_hosts() {
+    let mut reader = BaseStationReader::default();
+    // The clock is 15 s ahead, and is corrected during a gap of 17 s.
+    assert_eq!(measure_age_s(&mut reader, 0, 15, 0), 0.0);
+    assert_eq!(measure_age_s(&mut reader, 17, 17, 16_950), 0.0);
+}
+
+#[test]
+fn constant_time_gives_no_delay() {
+    let mut reader = BaseStationReader::default();
+    for arrival_s in 0..20 {
+        let age_s = measure_age_s(&mut reader, arrival_s, 0, CLOCK_OFFSET_MS);
+        assert_eq!(age_s, 0.0, "at {arrival_s} s");
+    }
+}
+
+/// Known issue: "A receiver's clock that falls behind".
+#[test]
+#[should_panic(expected = "the slew counted as a delay")]
+fn slewed_receiver_clock_gives_no_delay() {
+    let mut reader = BaseStationReader::default();
+    for arrival_s in 0..150 {
+        let sent_s = 60 + arrival_s - arrival_s / 12;
+        let age_s = measure_age_s(&mut reader, arrival_s, sent_s, arrival_s as i64 * 1000);
+        assert!(age_s <= 10.0, "the slew counted as a delay");
+    }
+}

@@ -313,3 +313,27 @@ fn flight_whose_first_position_is_at_its_end_is_not_unmoved() {
     link.now = link.now + Duration::from_secs(60);
     assert_down(link.report_vehicle(PARKED, 3), "had no position");
 }
+
+#[test]
+fn gentle_descent_is_timed_by_the_autopilot_and_not_by_its_arrival() {
+    // A backlog of 3 s that is read at once, and 0.4 s that arrive over 5 s.
+    for (sample_count, arrival_interval_ms, is_landed) in [(15, 0, true), (2, 2500, false)] {
+        let mut link = start_flight();
+        link.report_vehicle(descend(FLYING, 4), 3);
+        for index in 1..=sample_count {
+            link.now = link.now + Duration::from_millis(arrival_interval_ms);
+            link.send_message(&MavMessage::GLOBAL_POSITION_INT(GLOBAL_POSITION_INT_DATA {
+                time_boot_ms: index * 200,
+                lat: 440_000_000,
+                lon: -1_213_000_000,
+                alt: link.height_m * 1000,
+                vz: 70,
+                ..Default::default()
+            }));
+        }
+        match (is_landed, link.report_vehicle(PARKED, 3)) {
+            (true, phase) => assert_eq!(phase, Some(FlightPhase::Landed)),
+            (false, phase) => assert_down(phase, "descended at"),
+        }
+    }
+}

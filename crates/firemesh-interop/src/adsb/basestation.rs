@@ -33,6 +33,8 @@ pub struct BaseStationReader {
     previous_ms: Option<(i64, i64)>,
     /// When a delay appeared under an empty sky, where a step of the receiver's clock looks the same.
     possible_step_at: Option<Monotonic>,
+    /// A constant time measures no delay.
+    has_time_changed: bool,
 }
 
 impl BaseStationReader {
@@ -59,13 +61,18 @@ impl BaseStationReader {
             elapsed_ms - elapsed_ms / DRIFT_INTERVAL_MS - (time_ms - reference_ms)
         });
         let (previous_ms, previous_delay_ms) = self.previous_ms.unwrap_or((time_ms, 0));
+        self.has_time_changed |= time_ms != previous_ms;
+        if !self.has_time_changed && self.reference.is_some() {
+            return 0;
+        }
         if delay_ms <= MAX_JITTER_MS {
             self.possible_step_at = None;
         } else if previous_delay_ms <= MAX_JITTER_MS && time_ms - previous_ms >= MIN_EMPTY_SKY_MS {
             self.possible_step_at = Some(now);
         }
-        // A receiver whose clock has been corrected agrees with the host's.
-        let is_current = (system_time_ms - time_ms).rem_euclid(TIME_ZONE_STEP_MS) <= MAX_JITTER_MS;
+        // A receiver whose clock has been corrected agrees with the host's, from either side.
+        let offset_ms = (system_time_ms - time_ms).rem_euclid(TIME_ZONE_STEP_MS);
+        let is_current = offset_ms.min(TIME_ZONE_STEP_MS - offset_ms) <= MAX_JITTER_MS;
         let is_step = (self.possible_step_at).is_some_and(|time| now - time >= CLOCK_STEP_TIMEOUT);
         if delay_ms <= 0 || delay_ms > MAX_JITTER_MS && (is_current || is_step) {
             (self.reference, self.possible_step_at, delay_ms) = (Some((now, time_ms)), None, 0);

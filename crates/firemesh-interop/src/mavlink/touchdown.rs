@@ -74,7 +74,11 @@ impl TouchdownMonitor {
             && descent_mps >= MIN_DESCENT_MPS
             && let Some((_, gentle_duration)) = &mut self.anomaly
         {
-            *gentle_duration += interval;
+            // A backlog arrives at once, so the autopilot's clock counts unless it has stopped or jumped.
+            let uptime_ms = estimate.uptime_ms.wrapping_sub(previous.uptime_ms);
+            *gentle_duration += Some(Duration::from_millis(uptime_ms.into()))
+                .filter(|elapsed| !elapsed.is_zero() && *elapsed <= MESSAGE_TIMEOUT)
+                .unwrap_or(interval);
             let min_duration = match self.is_reported {
                 true => MIN_DURATION_AFTER_FAILURE,
                 false => MIN_GENTLE_DESCENT_DURATION,

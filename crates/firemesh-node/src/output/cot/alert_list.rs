@@ -190,6 +190,9 @@ pub(super) fn locate_alert(alert: &Alert) -> Location {
 pub(super) fn convert_alert(alert: &Alert) -> CotAlert {
     let mut ids = Vec::from_iter(alert.unit_ids.iter().map(ToString::to_string));
     ids.extend((alert.adsb_aircraft.iter()).map(|aircraft| format!("adsb-{}", aircraft.address)));
+    // A logged alert of 0.5.0 has no zone in its id, and is cancelled under the uid that it had.
+    let zone_ids = alert.zone.iter().map(|zone| zone.id.clone());
+    ids.extend(zone_ids.filter(|id| alert.id.ends_with(id)));
     let age = match (alert.kind, alert.position_age_ms) {
         (AlertKind::Overdue, _) => String::new(),
         (_, Some(age_ms)) => format!(", position {} s old", age_ms.div_ceil(1000)),
@@ -216,6 +219,22 @@ mod tests {
 
     use super::*;
     use crate::shared::NodeState;
+
+    #[test]
+    fn each_zone_has_its_own_id_and_an_alert_of_0_5_0_keeps_its_id() {
+        for (id, expected_id) in [
+            ("zone-1-ab", "inside_drop_zone-1-ab"),
+            ("zone-1", "inside_drop_zone-1"),
+        ] {
+            let alert = serde_json::json!({
+                "id": id, "kind": "inside_drop_zone", "unit_ids": [1], "callsigns": ["Alpha"],
+                "is_clearing": false, "trust": "trusted", "is_from_before_restart": false,
+                "zone": {"id": "ab", "name": ""},
+            });
+            let alert = serde_json::from_value(alert).unwrap();
+            assert_eq!(convert_alert(&alert).id, expected_id);
+        }
+    }
 
     #[test]
     fn superseded_perimeter_is_a_gap_and_other_catching_up_is_none() {
