@@ -211,3 +211,42 @@ fn command_repeats_no_withdrawal_of_a_revoked_keys_own_hazard() {
         "the withdrawal has gained trust"
     );
 }
+
+/// The known issue "An order of a retired key collects no receipts".
+#[test]
+#[should_panic(expected = "the acknowledgement is not shared")]
+fn acknowledgement_of_a_replaced_keys_order_reaches_another_holder() {
+    let mut fleet = Fleet::enroll();
+    let order = fleet.send_order(COMMAND, 0);
+    let (mut crew, mut post) = (fleet.start_node(), fleet.start_node());
+    assert!(crew.merge(&order) && post.merge(&order));
+    rotate_key(&mut fleet, COMMAND);
+    refresh_trust(&fleet, &mut crew);
+    refresh_trust(&fleet, &mut post);
+    let (message, state) = (get_id(&order), ReceiptState::Acknowledged);
+    let receipt = fleet.sign(CREW, 0, MessageBody::Receipt { message, state });
+    assert!(crew.merge(&receipt));
+    exchange_messages(&mut crew, &mut post);
+    assert!(!post.merge(&receipt), "the acknowledgement is not shared");
+}
+
+/// The known issue "A displaced message can return".
+#[test]
+#[should_panic(expected = "the withdrawn zone has returned")]
+fn displaced_hazard_stays_withdrawn_after_a_rotation() {
+    let mut fleet = Fleet::enroll();
+    let zones = Vec::from_iter((0..=16).map(|index| {
+        let body = create_zone(ZoneKind::SpotFire, 10_000 + index);
+        fleet.sign(CREW, 0, body)
+    }));
+    let mut node = fleet.start_node();
+    assert!(node.merge(&fleet.cancel(CREW, &zones[0])));
+    node.merge_slowly(&zones[1..]);
+    assert!(!node.merge(&zones[0]));
+    rotate_key(&mut fleet, CREW);
+    refresh_trust(&fleet, &mut node);
+    for zone in &zones[1..] {
+        assert!(node.merge(&zone.sign_again(&fleet.identities[CREW], 0).unwrap()));
+    }
+    assert!(!node.merge(&zones[0]), "the withdrawn zone has returned");
+}

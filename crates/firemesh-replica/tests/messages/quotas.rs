@@ -392,3 +392,18 @@ fn seventeenth_open_emergency_displaces_none() {
         "the open emergency is displaced"
     );
 }
+
+/// The known issue "A displaced message can return". Version 0.5.0 stores a key's last four emergencies.
+#[test]
+#[should_panic(expected = "the cancelled emergency has returned")]
+fn emergency_that_the_previous_release_displaced_stays_cancelled() {
+    let fleet = Fleet::enroll();
+    let mut node = fleet.start_node();
+    for serial in 1..=4 {
+        assert!(node.merge(&fleet.cancel(CREW, &fleet.raise_emergency(CREW, serial))));
+    }
+    assert!(
+        !node.merge(&fleet.raise_emergency(CREW, 0)),
+        "the cancelled emergency has returned"
+    );
+}
