@@ -329,3 +329,48 @@ fn a_lasting_difference_draws_an_inventory_and_withholds_the_all_clear() {
     let now = Monotonic::from_micros(hub.elapsed_ms as u64 * 1000);
     assert!(hub.node.get_status(now).has_missing_messages);
 }
+
+#[test]
+fn a_peer_with_a_wrong_time_withholds_the_all_clear_only_until_its_first_answer() {
+    let mut records = RecordSet::default();
+    records.insert(&HeldRecord::new(Collection::UrgentMessages, b"zone"), None);
+    let mut writer = BitWriter::default();
+    records.summarize(0).write(&mut writer);
+    let summary = &writer.finish();
+    // The errors of the times of SOURCE and CLIENT, and the inventories that SOURCE has answered.
+    for (errors_ms, inventory_count, is_missing_expected) in [
+        ([-3_600_000, 0], 1, false),
+        ([3_600_000, 0], 1, false),
+        ([-3_600_000, 0], 0, true),
+        ([0, 0], 1, true),
+        ([-3_600_000, -3_600_000], 1, true),
+    ] {
+        let mut hub = start_connected_hub();
+        let opened_ms = hub.elapsed_ms;
+        for _ in 0..12 {
+            hub.advance_slots(2);
+            for (peer, error_ms) in [SOURCE, CLIENT].into_iter().zip(errors_ms) {
+                let status = PeerStatus {
+                    sent_ms: hub.elapsed_ms - opened_ms,
+                    echo_ms: Some(hub.elapsed_ms - opened_ms),
+                    processed_count: 0,
+                    has_sent_heads: true,
+                    time: Some((START_MS + hub.elapsed_ms + error_ms, 10, 0)),
+                    held_slot: 0,
+                };
+                hub.receive_message(peer, BackhaulMessage::Status(status));
+            }
+            let message = BackhaulMessage::Summary {
+                inventory_count,
+                summary,
+            };
+            hub.receive_message(SOURCE, message);
+        }
+        let now = Monotonic::from_micros(hub.elapsed_ms as u64 * 1000);
+        assert_eq!(
+            hub.node.get_status(now).has_missing_messages,
+            is_missing_expected,
+            "errors_ms = {errors_ms:?}, inventory_count = {inventory_count}"
+        );
+    }
+}

@@ -47,8 +47,8 @@ struct Difference {
     is_since_join: bool,
     /// The latest summary that differed, unless a later one has agreed.
     claim: Option<(Summary, Monotonic)>,
-    /// By entry of `COLLECTIONS`. Two new nodes agree with each other, so that ends none of these.
-    max_counts: [(u32, Monotonic); COLLECTIONS.len()],
+    /// By entry of `COLLECTIONS`, each with its sender. Two new nodes agree with each other, so that ends none of these.
+    max_counts: [(u32, Monotonic, UnitId); COLLECTIONS.len()],
 }
 
 impl MessageLag {
@@ -64,6 +64,9 @@ impl MessageLag {
         let contact = (self.contact).filter(|(_, latest)| now - *latest < CONTACT_TIMEOUT);
         let joined_at = contact.map_or(now, |(first, _)| first);
         self.contact = Some((joined_at, now));
+        if let Some(difference) = &mut self.difference {
+            difference.lower_max_counts(sender, summary);
+        }
         (self.difference).take_if(|difference| !difference.is_open(now, records));
         let orderings = summary.compare(&records.summarize(summary.salt));
         let orderings = COLLECTIONS.map(|collection| orderings[collection as usize]);
@@ -87,13 +90,13 @@ impl MessageLag {
             },
             is_since_join,
             claim: None,
-            max_counts: [(0, now); _],
+            max_counts: [(0, now, sender); _],
         });
         difference.claim = Some((summary.clone(), now));
         for (collection, max_count) in COLLECTIONS.into_iter().zip(&mut difference.max_counts) {
             let count = summary.get_state(collection).count;
             if count >= max_count.0 || now - max_count.1 >= CLAIM_TIMEOUT {
-                *max_count = (count, now);
+                *max_count = (count, now, sender);
             }
         }
     }
@@ -143,10 +146,19 @@ fn get_states(summary: &Summary) -> [State; COLLECTIONS.len()] {
 }
 
 impl Difference {
+    /// A sender's count falls when a message expires, which each node notices at another instant.
+    fn lower_max_counts(&mut self, sender: UnitId, summary: &Summary) {
+        for (state, (count, _, unit)) in get_states(summary).into_iter().zip(&mut self.max_counts) {
+            if *unit == sender {
+                *count = state.count.min(*count);
+            }
+        }
+    }
+
     fn is_open(&self, now: Monotonic, records: &RecordSet) -> bool {
         let claim = (self.claim.as_ref()).filter(|(_, heard_at)| now - *heard_at < CLAIM_TIMEOUT);
         let own = records.summarize(claim.map_or(0, |(summary, _)| summary.salt));
-        (COLLECTIONS.into_iter().zip(self.max_counts)).any(|(collection, (count, heard_at))| {
+        (COLLECTIONS.into_iter().zip(self.max_counts)).any(|(collection, (count, heard_at, _))| {
             let state = own.get_state(collection);
             state.count < count && now - heard_at < CLAIM_TIMEOUT
                 || claim.is_some_and(|(summary, _)| summary.get_state(collection) != state)
@@ -219,6 +231,19 @@ mod tests {
             _ => [0..9, 0..9].map(create_records).into(),
         });
         assert_eq!(seconds, Vec::from_iter(25..30));
+    }
+
+    #[test]
+    fn neighbours_that_expire_a_message_a_second_later_cause_no_lag() {
+        let seconds = list_lagging_seconds(|second| {
+            let sets = match second {
+                ..20 => [0..9, 0..9, 0..9],
+                20 => [1..9, 0..9, 0..9],
+                _ => [1..9, 1..9, 1..9],
+            };
+            sets.map(create_records).into()
+        });
+        assert_eq!(seconds, []);
     }
 
     #[test]

@@ -574,6 +574,8 @@ fn observe_status(
         return;
     };
     let (unit, now) = (session.certificate.key.unit, context.time.now);
+    let lead_ms = (status.time).map(|(time_ms, ..)| time_ms.saturating_sub(context.time.unix_ms));
+    (session.comparison).observe_time_lead(lead_ms, round_trip_ms);
     let has_receiver = context.replica.clock.has_working_receiver();
     // The second radio has its time from this node's receiver.
     if let Some((time_ms, uncertainty_ms, hop_count)) = status.time

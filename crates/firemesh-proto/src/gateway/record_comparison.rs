@@ -15,6 +15,8 @@ const TRANSIT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Summaries wait behind the records of a long transfer, so a claim never ages more than this.
 const MAX_CLAIM_AGE: Duration = Duration::from_secs(4);
 const MAX_DIFFERENCE_COUNT: usize = 32;
+/// Times that differ by less expire a message within the deadline of its delivery.
+const MIN_TIME_DIFFERENCE_MS: u64 = 10_000;
 
 /// The XOR of both ends' checksums. A record that both have gained leaves it unchanged.
 type Difference = [u16; Collection::COUNT - 1];
@@ -25,6 +27,10 @@ pub struct RecordComparison {
     differences: Vec<((u8, Difference), Monotonic)>,
     message_lag: MessageLag,
     received_at: Monotonic,
+    /// True once the peer has answered an inventory, and so has offered all that it held.
+    has_answered: bool,
+    /// By the last status, the peer's time differs from the node's.
+    has_other_time: bool,
     /// By the last summary, the ends hold different first certificates.
     pub has_other_certificates: bool,
     /// The same for the other records of keys.
@@ -51,6 +57,7 @@ impl RecordComparison {
         let summary = Summary::read(&mut BitReader::new(encoded))?;
         (self.message_lag).observe_summary(now, peer, &summary, &replica.records);
         self.received_at = now;
+        self.has_answered |= is_answered;
         let own = replica.summarize_records(summary.salt);
         let difference: Difference = std::array::from_fn(|index| {
             summary.states[index].checksum ^ own.states[index].checksum
@@ -72,8 +79,21 @@ impl RecordComparison {
         Some(false)
     }
 
+    /// Takes how far the peer's time is ahead of the node's, if the peer has one.
+    pub fn observe_time_lead(&mut self, lead_ms: Option<Ms>, round_trip_ms: Ms) {
+        let min_difference_ms = MIN_TIME_DIFFERENCE_MS + round_trip_ms.unsigned_abs();
+        self.has_other_time = lead_ms.is_some_and(|ms| ms.unsigned_abs() >= min_difference_ms);
+    }
+
     /// Returns whether the peer has messages that this node may lack, and that can change its alerts.
+    /// A peer with a wrong time expires other messages, so its summaries would never agree.
     pub fn is_lagging(&self, now: Monotonic, replica: &Replica) -> bool {
+        if self.has_answered
+            && self.has_other_time
+            && replica.clock.find_neighbour_lead_ms(now) == Some(0)
+        {
+            return false;
+        }
         (self.message_lag).is_lagging(now.min(self.received_at + MAX_CLAIM_AGE), &replica.records)
     }
 }
