@@ -122,11 +122,11 @@ impl MessageBoard {
     }
 
     /// Returns the open emergencies that the unit of `emergency` has raised before it. The serials of two
-    /// keys come from different clocks.
+    /// keys come from different clocks, and a retired key's device may still be in use, so both orders must agree.
     pub fn iter_earlier_emergencies(&self, emergency: &Message) -> impl Iterator<Item = &Message> {
         (self.iter_open_emergencies_of(Some(emergency.key.unit)))
             .map(|shown| &shown.message)
-            .filter(|other| (other.key, other.serial) < (emergency.key, emergency.serial))
+            .filter(|other| other.key <= emergency.key && other.serial < emergency.serial)
     }
 
     pub fn get_cancellation(&self, target: MessageId) -> Option<&ShownMessage> {

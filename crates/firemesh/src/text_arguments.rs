@@ -27,6 +27,12 @@ pub fn escape_text(root: &Command, arguments: Vec<OsString>) -> Vec<OsString> {
         let long_name = (text.strip_prefix("--")).and_then(|option| option.split('=').next());
         let option = (command.get_arguments())
             .find(|option| long_name.is_some() && option.get_long() == long_name);
+        let is_mistyped_option = (text
+            .strip_prefix('-')
+            .and_then(|name| name.split('=').next()))
+        .is_some_and(|name| {
+            (command.get_arguments()).any(|option| option.get_long() == Some(name))
+        });
         if text == "--" {
             words.extend(rest.by_ref());
         } else if let Some(option) = option {
@@ -34,7 +40,7 @@ pub fn escape_text(root: &Command, arguments: Vec<OsString>) -> Vec<OsString> {
             options.push(argument);
             options.extend(rest.by_ref().take(has_separate_value.into()));
         } else if words.is_empty() && matches!(&*text, "-h" | "--help")
-            || long_name.is_some() && !is_emergency
+            || !is_emergency && (long_name.is_some() || is_mistyped_option || text == "-h")
         {
             options.push(argument);
         } else {
@@ -108,6 +114,11 @@ mod tests {
                 b"firemesh order Go --unit 1 --divison A",
                 ErrorKind::UnknownArgument,
             ),
+            (
+                b"firemesh order Go --unit 1 -division A",
+                ErrorKind::UnknownArgument,
+            ),
+            (b"firemesh order Go --everyone -h", ErrorKind::DisplayHelp),
         ] {
             assert_eq!(parse_line(line), Err(expected));
         }

@@ -186,9 +186,13 @@ impl Reconciler {
                 let is_junk = (radio.is_flooded(now_ms) || radio.is_overrun(now_ms))
                     && status.key_epoch < u16::MAX
                     && context.replica.list_retiring_records(key).is_empty();
-                // A sender whose signed digests arrive can be asked with a tag.
-                if let Some(summary) = (status.summary.as_ref())
-                    .filter(|_| !is_junk && !self.requests.exchange.is_heard(now_ms, sender))
+                // A sender whose signed digests arrive can be asked with a tag. Those of the unit's
+                // current key are not from a device that declares its own key retired.
+                let has_digests = self.requests.exchange.is_heard(now_ms, sender);
+                let is_replaced =
+                    status.key_epoch == u16::MAX && context.replica.directory.has_current(sender);
+                if let Some(summary) =
+                    (status.summary.as_ref()).filter(|_| !is_junk && (!has_digests || is_replaced))
                 {
                     let own = context.replica.summarize_records(summary.salt);
                     let mut orderings = summary.compare(&own);
@@ -197,6 +201,12 @@ impl Reconciler {
                     *certificates = certificates.reverse().max(*certificates);
                     orderings[Collection::Proofs as usize] = Ordering::Equal;
                     orderings[Collection::Heads as usize] = Ordering::Equal;
+                    // Beside its replacement, a device is asked only for its alarms.
+                    for collection in Collection::ALL {
+                        if has_digests && !collection.is_message() {
+                            orderings[collection as usize] = Ordering::Equal;
+                        }
+                    }
                     if context
                         .replica
                         .directory

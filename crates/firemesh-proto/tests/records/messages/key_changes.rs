@@ -101,6 +101,26 @@ fn alarms_of_a_retired_device_arrive_after_the_change_of_the_hop_key() {
 }
 
 #[test]
+fn emergency_of_a_replaced_device_arrives_while_its_replacement_runs() {
+    let (mut mesh, replacement_index) = (Mesh::start(3), 1);
+    mesh.kill_node(replacement_index);
+    let units = [(UnitId(CREW_INDEX as u16), mesh.make_seed())];
+    let (time_ms, seed) = (mesh.get_unix_ms() + 15_000, mesh.make_seed());
+    let rotation = (mesh.authority).rotate_with_hop_key(&units, 0, time_ms, &seed);
+    let (mut identities, mut records) = rotation.unwrap();
+    records.push(Record::Certificate(identities[0].certificate.clone()));
+    mesh.submit_records(0, &records);
+    let replacement = &mut mesh.nodes[replacement_index];
+    replacement.identity = Arc::new(identities.remove(0));
+    replacement.files.clear();
+    mesh.start_node(replacement_index);
+    mesh.run_for(40);
+    let emergency = raise_emergency(&mut mesh, CREW_INDEX);
+    mesh.run_for(10);
+    assert!(is_open(&mesh.nodes[0], emergency));
+}
+
+#[test]
 fn direct_frames_of_a_revoked_device_bring_only_its_alarms() {
     let mut mesh = start_mesh_without_the_crew(RadioKind::Udp, true);
     mesh.frame_loss = 0.0;
