@@ -170,6 +170,19 @@ fn followers_do_not_take_each_others_answers() {
 }
 
 #[test]
+fn follower_that_has_lost_its_source_takes_the_correction_of_most_further_units() {
+    for (errors_ms, expected_ms) in [(&[0][..], 0), (&[-18_000, -18_000, 0], -18_000)] {
+        let mut clock = start_clock(-2 * HOUR_MS);
+        add_answer(&mut clock, 1000, 1, -18_000, 0);
+        for (unit, error_ms) in std::iter::zip(2.., errors_ms) {
+            add_answer(&mut clock, 30_000, unit, *error_ms, 1);
+        }
+        let time_ms = clock.get_time(to_monotonic(30_000)).unwrap().unix_ms;
+        assert_eq!(time_ms - START_MS - 30_000, expected_ms);
+    }
+}
+
+#[test]
 fn wall_clock_and_a_relayed_answer_outvote_one_receiver() {
     for (wall_clock_error_ms, expected_ms) in [(0, 0), (-HOUR_MS, -60_000)] {
         let mut clock = start_clock(wall_clock_error_ms);
@@ -225,4 +238,16 @@ fn node_whose_interval_has_widened_asks_the_first_receiver_that_it_hears() {
         clocks[1].update(to_monotonic(silence_ms));
         assert_eq!(clocks.map(|clock| clock.has_dissent()), [has_dissent; 2]);
     }
+}
+
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "one neighbour has moved the time")]
+fn stopped_receiver_and_wall_clock_outvote_one_wrong_receiver() {
+    let (mut clock, elapsed_ms) = (start_clock_with_receiver(), HOUR_MS / 4);
+    add_answer(&mut clock, elapsed_ms - 1000, 2, 0, 8);
+    add_answer(&mut clock, elapsed_ms, 1, HOUR_MS, 0);
+    let time_ms = clock.get_time(to_monotonic(elapsed_ms)).unwrap().unix_ms;
+    let error_ms = time_ms - START_MS - elapsed_ms;
+    assert!(error_ms.abs() < 1500, "one neighbour has moved the time");
 }

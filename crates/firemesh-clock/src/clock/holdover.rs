@@ -59,17 +59,22 @@ impl Clock {
         self.answer.filter(|answer| answer.is_current(now))
     }
 
-    /// Returns whether a relayed `answer` has another time, which the wall clock supports. Nodes that
-    /// follow this one have its time, or the one that it has just left.
-    pub(super) fn is_supported_dissent(&self, now: Monotonic, answer: &Answer) -> bool {
+    /// Returns whether a relayed `answer` has another time. Nodes that follow this one have its time,
+    /// or the one that it has just left.
+    fn is_dissent(&self, now: Monotonic, answer: &Answer) -> bool {
         let is_abandoned = self.abandoned.is_some_and(|(base, at)| {
             now - at < 2 * ANSWER_LIFETIME && is_same_time(answer.min_micros, base.offset_micros)
         });
         answer.hop_count < HOLDOVER_HOP_COUNT
             && !is_abandoned
-            && self.base.is_some_and(|base| {
-                !is_same_time(answer.min_micros, base.offset_micros)
-                    && supports(self.wall_micros, answer.min_micros, base.offset_micros)
+            && (self.base).is_some_and(|base| !is_same_time(answer.min_micros, base.offset_micros))
+    }
+
+    /// Returns whether a relayed `answer` has another time, which the wall clock supports.
+    pub(super) fn is_supported_dissent(&self, now: Monotonic, answer: &Answer) -> bool {
+        self.is_dissent(now, answer)
+            && (self.base).is_some_and(|base| {
+                supports(self.wall_micros, answer.min_micros, base.offset_micros)
             })
     }
 
@@ -86,6 +91,10 @@ impl Clock {
             .find_median_answer(self.wall_micros, is_independent)
         {
             None if current.is_none() => self.merge_holdover_answers(now),
+            // Only further units answer. A median with another time does not derive from this node.
+            None => (self.neighbours)
+                .find_median_answer(self.wall_micros, |_| true)
+                .filter(|median| self.is_dissent(now, median)),
             answer => answer,
         }
     }

@@ -47,9 +47,16 @@ impl Reachability {
         held_slot: Slot,
     ) -> bool {
         let timeout_ms = get_timeout_ms(context);
-        let has_neighbour = context.now_ms - context.peers.heard_ms <= timeout_ms;
-        (self.confirmed_ms).is_some_and(|time_ms| context.now_ms - time_ms > timeout_ms)
-            && (has_neighbour || context.get_slot_age_ms(held_slot) > timeout_ms)
+        let is_held = context.get_slot_age_ms(held_slot) <= timeout_ms;
+        self.lacks_confirmation(context.now_ms, context.peers.heard_ms, is_held, timeout_ms)
+    }
+
+    /// `frame_ms` is when a neighbour's last frame arrived. One that has left could confirm nothing since.
+    fn lacks_confirmation(&self, now_ms: Ms, frame_ms: Ms, is_held: bool, timeout_ms: Ms) -> bool {
+        self.confirmed_ms.is_some_and(|confirmed_ms| match is_held {
+            true => now_ms - frame_ms <= timeout_ms && frame_ms - confirmed_ms > timeout_ms,
+            false => now_ms - confirmed_ms > timeout_ms,
+        })
     }
 
     /// Serves a second radio, whose node makes no updates.
@@ -126,4 +133,25 @@ fn get_own_head<'a>(context: &'a Context) -> Option<&'a Head> {
 
 fn get_timeout_ms(context: &View<impl Access>) -> Ms {
     TIMEOUT_MS.max(TIMEOUT_SLOT_COUNT * context.timing.slot_ms)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gateway_is_unheard_beside_a_neighbour_and_not_after_it_has_left() {
+        let reachability = Reachability {
+            confirmed_ms: Some(0),
+            ..Default::default()
+        };
+        for now_ms in (1000..20_000).step_by(100) {
+            let is_unheard = |frame_ms, is_held| {
+                reachability.lacks_confirmation(now_ms, frame_ms, is_held, TIMEOUT_MS)
+            };
+            assert!(!is_unheard(1000, true), "now_ms = {now_ms}");
+            assert_eq!(is_unheard(now_ms, true), now_ms > TIMEOUT_MS);
+            assert_eq!(is_unheard(1000, false), now_ms > TIMEOUT_MS);
+        }
+    }
 }
