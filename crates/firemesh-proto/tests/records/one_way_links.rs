@@ -22,12 +22,17 @@ fn a_crew_that_no_forwarder_hears_keeps_the_deadline() {
 }
 
 /// The new unit has index 3, and is missing from the others' roster.
-fn raise_emergency_at_new_deaf_unit(frame_loss: f64, has_gnss: bool) -> Mesh {
+fn start_new_deaf_unit(frame_loss: f64, has_gnss: bool) -> Mesh {
     let mut mesh = Mesh::start(3);
     mesh.frame_loss = frame_loss;
     mesh.enroll_units(1);
     (mesh.nodes[3].is_jammed, mesh.nodes[3].has_gnss) = (true, has_gnss);
     mesh.start_node(3);
+    mesh
+}
+
+fn raise_emergency_at_new_deaf_unit(frame_loss: f64, has_gnss: bool) -> Mesh {
+    let mut mesh = start_new_deaf_unit(frame_loss, has_gnss);
     let text = "Overrun".to_owned();
     (mesh.send_message(3, MessageBody::Emergency { text })).unwrap();
     mesh
@@ -47,6 +52,15 @@ fn a_new_unit_that_cannot_receive_is_shown_with_its_emergency() {
             "frame_loss = {frame_loss}"
         );
     }
+}
+
+/// Known issue "A new unit without reception".
+#[test]
+#[should_panic(expected = "the unit is not shown")]
+fn a_new_unit_that_cannot_receive_is_shown_without_a_message() {
+    let mut mesh = start_new_deaf_unit(0.0, true);
+    let is_shown = mesh.run_until(20, |nodes| nodes[0].get_entry(3).is_some());
+    assert!(is_shown, "the unit is not shown");
 }
 
 /// Known issue "A new unit without reception and without time".

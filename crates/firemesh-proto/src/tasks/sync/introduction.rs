@@ -96,11 +96,11 @@ fn get_own_record(context: &Context) -> HeldRecord {
     ))
 }
 
-/// Returns whether the node has signed a run or a message, and no neighbour has returned its head.
+/// Returns whether no neighbour has confirmed a record of this node, or returned its head.
 fn is_unconfirmed(context: &Context) -> bool {
     let replica = &context.replica;
     (replica.ledger.get_head(context.get_own_unit())).is_none_or(|head| head.received_slot == 0)
-        && !(replica.own_log.get_segment().is_empty() && replica.spread.unconfirmed_ids.is_empty())
+        && !replica.spread.unconfirmed_ids.is_empty()
 }
 
 impl Introduction {
