@@ -223,6 +223,9 @@ How each was found, its cause, and its fix or why it has none.
 - [Dialling kept a slow link down](backhaul-dialling.md)
 - [The backhaul lost or blamed what honest peers sent](backhaul-honest-peers.md)
 - [A panic left the node half alive](panic-in-a-node-thread.md)
+- [A crew that no forwarder could hear was cut off](forwarders-that-cannot-hear-a-crew.md)
+- [A new unit that could not receive was never shown](new-unit-that-cannot-receive.md)
+- [Connected crews saw nothing among ridges](crews-that-no-forwarder-served.md)
 
 ### Last positions and restarts
 
@@ -271,6 +274,7 @@ How each was found, its cause, and its fix or why it has none.
 - [A wrong time was adopted against all peers](wrong-time-adopted-against-peers.md)
 - [Stopped receivers, followers and drift](stopped-receivers-and-drift.md)
 - [Three limits of the time, tried again](lost-counters-and-replays.md)
+- [Two regressions of the time's and the backhaul's fixes](followers-and-departed-neighbours.md)
 
 ### Forks, proofs and blame
 
@@ -361,6 +365,7 @@ How each was found, its cause, and its fix or why it has none.
 - [A hop key spread without its revocations, and `submit` confirmed what it could not spread](hop-key-spread-without-a-revocation.md)
 - [An old copy of the authority hit working units, and `sync` gave false all-clears](old-authority-hit-working-units.md)
 - [Unit lists were misread without a word](unit-lists-were-misread.md)
+- [Valid unit lists were refused](valid-unit-lists-were-refused.md)
 
 ### Messages and zones
 
@@ -373,6 +378,8 @@ How each was found, its cause, and its fix or why it has none.
 - [A renewal removed zones, and outlasted their withdrawal](renewal-removed-zones.md)
 - [Messages under a retired key: one policy](retired-keys-one-policy.md)
 - [A word was read as an option, and a name as another unit](words-and-names-on-the-command-line.md)
+- [Three defects beside the fixes for retired keys](retired-devices-after-the-fixes.md)
+- [An expiry, or one client's wrong time, withheld the all-clear](false-catching-up.md)
 
 ### Alerts
 
@@ -441,6 +448,7 @@ How each was found, its cause, and its fix or why it has none.
 - [A missing unit was taken for a resting one](landed-without-evidence.md)
 - [Four faults of a node's inputs and outputs](old-gpsd-own-listen-address-and-zone-readers.md)
 - [One danger hid another from the pilot](one-danger-hid-another-from-the-pilot.md)
+- [Three faults of the fixes for zones, ADS-B and landings](overlapping-zones-in-tak-and-misread-clocks.md)
 
 ### Perimeter files
 
@@ -518,6 +526,7 @@ How each was found, its cause, and its fix or why it has none.
 - [Exports hid what they lacked, and called an honest one forged](export-hid-what-it-lacked.md)
 - [The fill read complete with history missing](fill-read-complete-with-history-missing.md)
 - [A full btrfs killed the node, and a frozen file system stopped it](picture-file-on-the-protocol-thread.md)
+- [A recovered device's export ended in the future](export-ended-in-the-future.md)
 
 ### Upgrades
 
