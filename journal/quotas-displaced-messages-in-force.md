@@ -23,5 +23,5 @@
 | 256 emergencies for each key | A receiver must take a whole quota at once, and so would take that much of a flood. |
 
 **Cost.** A flooder gets 72 emergencies in at once instead of 12. In one run of `evacuation-60`, which has two, the p99 of positions rose from 714 to 1,000 ms, with none late.
-Each node with the command role adds a receipt for every text. A replaced key's order no longer collects receipts. A unit's 21st cancellation at once is refused.
+Each node with the command role adds a receipt for every text. A receipt of a replaced key's order is [sent only once](receipts-of-a-retired-keys-order.md). A unit's 21st cancellation at once is refused.
 Each store still writes the whole file, at most 10 MB a second, so a confirmation can wait 0.1 s more for each megabyte.

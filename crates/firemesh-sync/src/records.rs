@@ -27,7 +27,7 @@ pub struct HeldRecord {
     /// True if another record with its number was first. It is not applied or stored, and spreads so
     /// that every node reports the conflict.
     pub is_refused: bool,
-    /// True if it is only pushed. It changes every second, so summaries with it would never agree.
+    /// True if it is only pushed. It changes every second, or not every node takes it, so summaries with it would never agree.
     pub is_transient: bool,
     /// When a message was signed, as its signer claims. It selects the forwarders.
     pub time_ms: Option<UnixMs>,

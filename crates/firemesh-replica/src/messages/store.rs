@@ -60,6 +60,14 @@ pub enum MessageChange {
     Unshared(Arc<[u8]>),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sharing {
+    Unshared,
+    /// The record is transient: it is pushed once, and no summary counts it.
+    Pushed,
+    Reconciled,
+}
+
 #[derive(Clone)]
 pub(super) struct Entry {
     pub signed: SignedMessage,
@@ -70,7 +78,7 @@ pub(super) struct Entry {
     pub trust_since: Monotonic,
     /// True for this node's receipt of an order, while only its runs carry it.
     pub is_withheld: bool,
-    is_shared: bool,
+    sharing: Sharing,
     /// True if it stays only because the order that it ends is held.
     is_expired: bool,
     /// True if it is shared and not shown, so that no earlier version with a later expiry or none returns.
@@ -293,7 +301,7 @@ impl MessageStore {
 
     /// Returns the encodings that nodes reconcile.
     pub fn iter_shared(&self) -> impl Iterator<Item = &Arc<[u8]>> {
-        let shared = self.entries.values().filter(|entry| entry.is_shared);
+        let shared = (self.entries.values()).filter(|entry| entry.sharing == Sharing::Reconciled);
         shared.map(|entry| entry.signed.get_bytes())
     }
 
@@ -505,7 +513,7 @@ impl MessageStore {
         if let Some(index) = entry.get_successor_index() {
             self.successors.remove(&index);
         }
-        if entry.is_shared {
+        if entry.sharing != Sharing::Unshared {
             let bytes = entry.signed.get_bytes().clone();
             self.changes.push(MessageChange::Unshared(bytes));
         }
@@ -545,7 +553,7 @@ fn create_entry(context: MessageContext, signed: SignedMessage, origin: Origin) 
         origin,
         trust_since: context.now,
         is_withheld: false,
-        is_shared: false,
+        sharing: Sharing::Unshared,
         is_tombstone: false,
     }
 }

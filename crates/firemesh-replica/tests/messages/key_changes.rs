@@ -212,7 +212,43 @@ fn command_repeats_no_withdrawal_of_a_revoked_keys_own_hazard() {
     );
 }
 
-/// The known issue "An order of a retired key collects no receipts".
+/// Returns the encoding of each record that `node` has added since the last call, and its `is_transient`.
+fn take_added_records(node: &mut Node) -> Vec<(Arc<[u8]>, bool)> {
+    let changes = node.store.take_changes().into_iter();
+    Vec::from_iter(changes.filter_map(|change| match change {
+        MessageChange::Shared(record, _) => Some((record.bytes, record.is_transient)),
+        _ => None,
+    }))
+}
+
+#[test]
+fn new_receipt_of_a_retired_keys_order_is_pushed_and_not_reconciled() {
+    for trust in [Trust::Replaced, Trust::Revoked] {
+        let mut fleet = Fleet::enroll();
+        let order = fleet.send_order(COMMAND, 0);
+        let message = get_id(&order);
+        let [received, acknowledged] = [ReceiptState::Received, ReceiptState::Acknowledged]
+            .map(|state| fleet.sign(CREW, 0, MessageBody::Receipt { message, state }));
+        let mut node = fleet.start_node();
+        assert!(node.merge(&order) && node.merge(&received));
+        take_added_records(&mut node);
+        retire_key(&mut fleet, COMMAND, trust);
+        refresh_trust(&fleet, &mut node);
+        assert_eq!(take_added_records(&mut node), []);
+        assert!(node.merge(&acknowledged));
+        let bytes = acknowledged.get_bytes();
+        assert_eq!(take_added_records(&mut node), [(bytes.clone(), true)]);
+        node.assert_shares(&[]);
+        if trust == Trust::Replaced {
+            let repeat = order.sign_again(&fleet.identities[COMMAND], 0).unwrap();
+            assert!(node.merge(&repeat));
+            assert!(take_added_records(&mut node).contains(&(bytes.clone(), false)));
+            node.assert_shares(&[&repeat, &acknowledged]);
+        }
+    }
+}
+
+/// The known issue "A receipt of a retired key's order is sent only once".
 #[test]
 #[should_panic(expected = "the acknowledgement is not shared")]
 fn acknowledgement_of_a_replaced_keys_order_reaches_another_holder() {

@@ -146,3 +146,22 @@ fn direct_frames_of_a_revoked_device_bring_only_its_alarms() {
     });
     assert_eq!(shown, [true, false]);
 }
+
+#[test]
+fn acknowledgement_of_a_revoked_keys_order_reaches_its_holders_in_range() {
+    for send in [send_order, send_large_order] {
+        let mut mesh = start_mesh();
+        let order = send(&mut mesh);
+        wait_for_receipts(&mut mesh, order, [ReceiptState::Received; 4]);
+        mesh.kill_node(COMMAND_INDEX);
+        let revocation = mesh.revoke_unit(COMMAND_INDEX);
+        mesh.submit_records(4, &revocation);
+        mesh.run_for(20);
+        mesh.frame_loss = 0.0;
+        acknowledge_order(&mut mesh, CREW_INDEX, order);
+        mesh.run_for(15);
+        let states =
+            [1, 2, 3, 4].map(|index| get_receipt_state(&mesh.nodes[index], order, CREW_INDEX));
+        assert_eq!(states, [Some(ReceiptState::Acknowledged); 4]);
+    }
+}

@@ -2,7 +2,7 @@
 
 use firemesh_types::{MAX_REPORT_LEAD_MS, Message, MessageBody, MessageId, UnixMs};
 
-use super::{Class, Entry, LIFETIME_MS, MessageContext, MessageStore};
+use super::{Class, Entry, LIFETIME_MS, MessageContext, MessageStore, Sharing};
 
 /// A node that was away may hold an earlier version of a corrected order or text for a whole fire.
 const TOMBSTONE_LIFETIME_MS: UnixMs = 30 * LIFETIME_MS;
@@ -100,12 +100,12 @@ impl MessageStore {
     pub(crate) fn remove_expired(&mut self, context: MessageContext, id: MessageId) {
         let entries = self.remove_entry(id);
         if let Some(entry) = entries.first() {
-            let (is_expired, is_shared) = (true, false);
+            let (is_expired, sharing) = (true, Sharing::Unshared);
             self.insert_entry(
                 context,
                 Entry {
                     is_expired,
-                    is_shared,
+                    sharing,
                     ..entry.clone()
                 },
             );

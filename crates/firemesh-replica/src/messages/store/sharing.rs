@@ -6,7 +6,7 @@ use firemesh_sync::Priority;
 use firemesh_sync::records::HeldRecord;
 use firemesh_types::{Message, MessageBody, MessageId, ShownMessage};
 
-use super::{Class, Entry, MessageChange, MessageStore};
+use super::{Class, Entry, MessageChange, MessageStore, Sharing};
 
 impl MessageStore {
     /// Shares the message with `id` if it is a withheld receipt.
@@ -40,7 +40,7 @@ impl MessageStore {
     }
 
     /// An emergency or zone travels inside its cancellation, while other nodes take that. What they take
-    /// only beside another message is shared only while that one is, or the sets would differ for good.
+    /// only beside another message is reconciled only while that one is, or the sets would differ for good.
     pub(super) fn update_sharing(&mut self, id: MessageId) {
         let Some(entry) = self.entries.get(&id) else {
             return;
@@ -52,19 +52,32 @@ impl MessageStore {
             Class::Receipt(_) | Class::Tally => body.get_target().and_then(|id| self.get_entry(id)),
             _ => self.find_ended_order(body).filter(|_| entry.is_expired),
         };
-        let is_shared = !is_carried
-            && !entry.is_withheld
-            && entry.is_admissible()
-            && prerequisite.is_none_or(|other| {
-                other.is_admissible() && (other.is_shared || !other.is_expired)
-            });
-        if is_shared != entry.is_shared {
-            self.changes.push(match is_shared {
-                true => MessageChange::Shared(self.build_record(entry), entry.origin),
-                false => MessageChange::Unshared(entry.signed.get_bytes().clone()),
-            });
-            (self.entries.entry(id)).and_modify(|entry| entry.is_shared = is_shared);
+        let sharing = match prerequisite {
+            _ if is_carried || entry.is_withheld || !entry.is_admissible() => Sharing::Unshared,
+            // Only the holders of a retired key's order take its receipts, so no summary may count them.
+            Some(other) if !other.is_admissible() => match entry.get_class() {
+                Class::Receipt(_) => Sharing::Pushed,
+                _ => Sharing::Unshared,
+            },
+            Some(other) if other.is_expired && other.sharing != Sharing::Reconciled => {
+                Sharing::Unshared
+            }
+            _ => Sharing::Reconciled,
+        };
+        if sharing == entry.sharing {
+            return;
         }
+        if entry.sharing != Sharing::Unshared {
+            (self.changes).push(MessageChange::Unshared(entry.signed.get_bytes().clone()));
+        }
+        // A key change does not push the receipts that nodes have been reconciling.
+        if sharing == Sharing::Reconciled || entry.sharing == Sharing::Unshared {
+            let mut record = self.build_record(entry);
+            record.is_transient |= sharing == Sharing::Pushed;
+            self.changes
+                .push(MessageChange::Shared(record, entry.origin));
+        }
+        (self.entries.entry(id)).and_modify(|entry| entry.sharing = sharing);
     }
 
     fn build_record(&self, entry: &Entry) -> HeldRecord {
