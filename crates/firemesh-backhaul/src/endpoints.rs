@@ -24,7 +24,7 @@ const MAX_HOST_PENDING_COUNT: usize = 32;
 /// With more pending ones, a client must first prove that its address is not forged.
 const UNVALIDATED_PENDING_COUNT: usize = 16;
 /// An attempt repeats its first packet after 1 s and 3 s.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// An attempt sends about 7 kB. Without an answered probe, the interval doubles between these values.
 const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(64);

@@ -14,15 +14,15 @@ use ring::rand::{SecureRandom, SystemRandom};
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, timeout_at};
 
-use crate::endpoints::get_local_address;
+use crate::endpoints::{CONNECT_TIMEOUT, get_local_address};
 
 const CONNECTION_ID_BYTES: usize = 8;
 /// A reset is shorter than the packet that causes it, and has at least 21 bytes.
 const PROBE_BYTES: usize = 32;
 const SHORT_HEADER_BYTE: u8 = 0x40;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// A later answer has waited in a queue, in which a handshake would time out and which it would lengthen.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// With a longer round trip a handshake would time out, and lengthen the queue that causes the delay.
+const PROBE_TIMEOUT: Duration = CONNECT_TIMEOUT;
 /// Serves the probes of 250 clients.
 const MIN_RESET_INTERVAL: Duration = Duration::from_millis(2);
 

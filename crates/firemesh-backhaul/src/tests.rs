@@ -112,3 +112,15 @@ async fn one_host_cannot_hold_every_unauthenticated_connection() {
     }
     connect_client(LOOPBACK, address).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_probe_accepts_any_round_trip_that_a_handshake_accepts() {
+    let socket = UdpSocket::bind(LOOPBACK).unwrap();
+    socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
+    let address = socket.local_addr().unwrap();
+    let probe = tokio::spawn(probe::probe_address(address));
+    sleep(Duration::from_millis(3200)).await;
+    let (_, client_address) = socket.recv_from(&mut [0; 64]).unwrap();
+    socket.send_to(&[0; 21], client_address).unwrap();
+    assert_eq!(probe.await.unwrap().unwrap(), address);
+}
