@@ -240,9 +240,7 @@ fn node_whose_interval_has_widened_asks_the_first_receiver_that_it_hears() {
     }
 }
 
-/// An expected failure: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "one neighbour has moved the time")]
 fn stopped_receiver_and_wall_clock_outvote_one_wrong_receiver() {
     let (mut clock, elapsed_ms) = (start_clock_with_receiver(), HOUR_MS / 4);
     add_answer(&mut clock, elapsed_ms - 1000, 2, 0, 8);
@@ -250,4 +248,41 @@ fn stopped_receiver_and_wall_clock_outvote_one_wrong_receiver() {
     let time_ms = clock.get_time(to_monotonic(elapsed_ms)).unwrap().unix_ms;
     let error_ms = time_ms - START_MS - elapsed_ms;
     assert!(error_ms.abs() < 1500, "one neighbour has moved the time");
+}
+
+#[test]
+fn stopped_receiver_yields_to_two_receivers_to_the_wall_clock_and_within_its_drift() {
+    // The wall clock's error, the holdover, the other receivers' count and error, and the expected error.
+    for (wall_error_ms, elapsed_ms, receiver_count, error_ms, expected_ms) in [
+        (0, HOUR_MS, 1, -HOUR_MS, 0),
+        (0, HOUR_MS, 1, 18_000, 0),
+        (0, HOUR_MS, 2, HOUR_MS, HOUR_MS),
+        (HOUR_MS, HOUR_MS, 1, HOUR_MS, HOUR_MS),
+        (0, 100 * HOUR_MS, 1, 30_000, 30_000),
+        (0, 100 * HOUR_MS, 1, -30_000, -30_000),
+    ] {
+        let mut clock = start_clock(wall_error_ms);
+        add_epochs(&mut clock, 0..1000, 0);
+        clock.update(to_monotonic(elapsed_ms));
+        for unit in 1..=receiver_count {
+            add_frame(&mut clock, elapsed_ms, unit, error_ms, TimeSource::Gnss);
+            add_answer(&mut clock, elapsed_ms, unit, error_ms, 0);
+        }
+        let time_ms = clock.get_time(to_monotonic(elapsed_ms)).unwrap().unix_ms;
+        assert_eq!(
+            time_ms - START_MS - elapsed_ms,
+            expected_ms,
+            "{receiver_count} receivers with error_ms = {error_ms}"
+        );
+    }
+}
+
+#[test]
+fn viewer_keeps_the_time_of_a_stopped_receiver_against_one_wrong_receiver() {
+    let (mut clock, elapsed_ms) = (start_clock(0), HOUR_MS / 4);
+    add_answer(&mut clock, 0, 2, 0, 0);
+    add_answer(&mut clock, elapsed_ms, 2, 0, 8);
+    add_answer(&mut clock, elapsed_ms, 1, HOUR_MS, 0);
+    let time_ms = clock.get_time(to_monotonic(elapsed_ms)).unwrap().unix_ms;
+    assert_eq!(time_ms, START_MS + elapsed_ms);
 }

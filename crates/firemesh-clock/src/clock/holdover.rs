@@ -49,7 +49,12 @@ impl Clock {
 
     /// Returns the offsets that drift and delay explain for a receiver that returns. Any other is a step.
     pub(super) fn compute_expected_range(&self, now: Monotonic) -> Option<RangeInclusive<i64>> {
-        let (base, bound) = self.get_interval(now).filter(|_| self.has_gnss_time)?;
+        self.compute_drift_range(now).filter(|_| self.has_gnss_time)
+    }
+
+    /// Returns the offsets that drift and delay explain for any receiver.
+    fn compute_drift_range(&self, now: Monotonic) -> Option<RangeInclusive<i64>> {
+        let (base, bound) = self.get_interval(now)?;
         let max_micros = bound.max_base.offset_micros.max(base.offset_micros);
         Some(2 * base.offset_micros - max_micros - JUMP_LIMIT_MICROS..=max_micros)
     }
@@ -78,13 +83,37 @@ impl Clock {
             })
     }
 
+    /// Returns whether a holdover, the node's or a neighbour's, and the wall clock both contradict `answer`
+    /// by more than drift explains, and fewer than two working receivers have its time.
+    fn is_answer_outvoted(&self, now: Monotonic, answer: &Answer) -> bool {
+        let Some((base, range)) = self.base.zip(self.compute_drift_range(now)) else {
+            return false;
+        };
+        let is_holdover = |other: Answer| {
+            other.hop_count == HOLDOVER_HOP_COUNT
+                && is_same_time(other.min_micros, base.offset_micros)
+        };
+        let has_holdover_vote = self.has_gnss_time && self.answer.is_some_and(is_holdover)
+            || self.get_current_answer(now).is_none()
+                && (self.neighbours.iter_answers()).any(|(_, other)| is_holdover(other));
+        let nearest_micros = answer.min_micros.clamp(*range.start(), *range.end());
+        let receivers = self.neighbours.iter_answers().filter(|(_, other)| {
+            other.hop_count == 0 && is_same_time(other.min_micros, answer.min_micros)
+        });
+        has_holdover_vote
+            && !is_same_time(answer.min_micros, nearest_micros)
+            && supports(self.wall_micros, base.offset_micros, answer.min_micros)
+            && receivers.count() < 2
+    }
+
     /// Returns the answer that replaces the held one. One from a unit that is further from a receiver
     /// than this node may derive from the node's own.
     pub(super) fn select_answer(&self, now: Monotonic) -> Option<Answer> {
         let current = self.get_current_answer(now);
         let max_hop_count = current.map_or(HOLDOVER_HOP_COUNT - 1, |held| held.hop_count);
         let is_independent = |answer: &Answer| {
-            answer.hop_count <= max_hop_count || self.is_supported_dissent(now, answer)
+            (answer.hop_count <= max_hop_count || self.is_supported_dissent(now, answer))
+                && !self.is_answer_outvoted(now, answer)
         };
         match self
             .neighbours
