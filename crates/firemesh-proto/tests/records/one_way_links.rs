@@ -4,6 +4,7 @@ use firemesh_types::{FeedEvent, MessageBody};
 
 use crate::blocked_links::{assert_on_time, start_mesh};
 use crate::mesh::{Mesh, Node};
+use crate::radio::RadioKind;
 
 /// The last crew hears every unit, and only the crew before it hears that crew.
 #[test]
@@ -63,9 +64,7 @@ fn a_new_unit_that_cannot_receive_is_shown_without_a_message() {
     assert!(is_shown, "the unit is not shown");
 }
 
-/// Known issue "A new unit without reception and without time".
 #[test]
-#[should_panic(expected = "the emergency is missing")]
 fn the_emergency_of_a_new_unit_without_reception_and_time_arrives() {
     let mut mesh = raise_emergency_at_new_deaf_unit(0.0, false);
     let has_arrived = mesh.run_until(60, |nodes| nodes[..3].iter().all(has_message));
@@ -74,4 +73,23 @@ fn the_emergency_of_a_new_unit_without_reception_and_time_arrives() {
         has_arrived,
         "the emergency is missing, with {unit_count} units known"
     );
+}
+
+#[test]
+fn the_emergency_of_a_unit_that_restarts_without_reception_and_time_arrives() {
+    for radio_kind in [RadioKind::Udp, RadioKind::Hopping] {
+        for frame_loss in [0.0, 0.4] {
+            let mut mesh = Mesh::start_on_radio(4, radio_kind);
+            mesh.frame_loss = frame_loss;
+            (mesh.nodes[3].is_jammed, mesh.nodes[3].has_gnss) = (true, false);
+            mesh.start_node(3);
+            mesh.run_for(5);
+            let text = "Overrun".to_owned();
+            (mesh.send_message(3, MessageBody::Emergency { text })).unwrap();
+            assert!(
+                mesh.run_until(10, |nodes| nodes[..3].iter().all(has_message)),
+                "frame_loss = {frame_loss}"
+            );
+        }
+    }
 }

@@ -4,6 +4,7 @@
 //! status, direct requests and direct frames, which need no key or time in common.
 
 mod answers;
+mod emergencies;
 mod enrolment;
 mod gossip;
 mod introduction;
@@ -25,6 +26,7 @@ use firemesh_sync::{Collection, Fragment, Request, Summary, SyncMessage};
 use firemesh_types::{KeyId, Slot, UnitId};
 
 use self::answers::Answers;
+use self::emergencies::EmergencySender;
 use self::gossip::Gossip;
 use self::introduction::Introduction;
 use self::receiver::Receiver;
@@ -49,6 +51,7 @@ pub struct Reconciler {
     receiver: Receiver,
     status: StatusSender,
     introduction: Introduction,
+    emergencies: EmergencySender,
     /// Hop keys are wrapped for it, even before its first slot.
     pub newest_identity: Arc<Identity>,
     has_new_records: bool,
@@ -67,6 +70,7 @@ impl Reconciler {
             receiver: Receiver::default(),
             status: StatusSender::default(),
             introduction: Introduction::default(),
+            emergencies: EmergencySender::default(),
             newest_identity: identity,
             has_new_records: false,
             deferred_request: None,
@@ -172,6 +176,7 @@ impl Reconciler {
         credential: u32,
     ) -> Result<bool, DropReason> {
         let now_ms = context.now_ms;
+        self.emergencies.received_ms = now_ms;
         match message {
             SyncMessage::Status(status) => {
                 self.status.observe_status(context, sender, status);
@@ -358,6 +363,7 @@ impl Reconciler {
         {
             answers::answer_directly(context, &mut self.sender, unit, &request);
         }
+        self.emergencies.poll(context, &mut self.sender);
         self.sender.poll(context);
         self.gossip.poll(context);
         std::mem::take(&mut self.has_new_records)
