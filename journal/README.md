@@ -189,6 +189,7 @@ Every review and user test here is model-made.
 - [Three fixes had no test that failed without them](fixes-without-a-failing-test.md)
 - [Following the task pages and the formats as written](task-page-walk-through.md)
 - [A user's test of thinning, forks, the backhaul and planning](test-of-thinning-forks-and-planning.md)
+- [Outside checks of 0.5.0 and of its fixes](outside-check-of-0.6.0.md)
 
 ## Defects
 
@@ -275,6 +276,7 @@ How each was found, its cause, and its fix or why it has none.
 - [Stopped receivers, followers and drift](stopped-receivers-and-drift.md)
 - [Three limits of the time, tried again](lost-counters-and-replays.md)
 - [Two regressions of the time's and the backhaul's fixes](followers-and-departed-neighbours.md)
+- [An emergency without time, a wrong receiver in holdover, and a slow probe](three-finds-of-the-last-test.md)
 
 ### Forks, proofs and blame
 
@@ -380,6 +382,7 @@ How each was found, its cause, and its fix or why it has none.
 - [A word was read as an option, and a name as another unit](words-and-names-on-the-command-line.md)
 - [Three defects beside the fixes for retired keys](retired-devices-after-the-fixes.md)
 - [An expiry, or one client's wrong time, withheld the all-clear](false-catching-up.md)
+- [An acknowledgement of a retired key's order reached no other node](receipts-of-a-retired-keys-order.md)
 
 ### Alerts
 

@@ -37,6 +37,8 @@ The constants are those of the second trial, on seeds 1 to 4. These are seeds 10
 
 The tests are `emergencies_cross_six_hops_of_an_overloaded_slow_channel_in_time`, which was an expected failure on one seed, and `revocations_cross_…`. 31072b54 fails each on all four of their seeds.
 
+`hard-heal-600` has rotations in a partition, so its five seeds moved: 47,722; 4,765; 57,212; 3,998; 5,470 late pairs, against 35,324; 150,729; 35,187; 3,788; 44,835. That build has the other fixes of 0.6.0 too, and the fall is probably noise.
+
 ## Open
 
 - In `sweep-91017`, uplinks take 70% of the channel, and each of 143 radios gets 500 bytes a second. Gossip cannot lower that load.
