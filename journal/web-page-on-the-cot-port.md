@@ -20,5 +20,5 @@ Requiring `<` first was rejected, because a relay that joins a stream in the mid
 
 **Cost.** After the upgrade a tablet's beacon is refused until its address is listed.
 
-**A regression.** A model that did not write the fix saw a 911 refused from a client on the node's own host, which had connected to the host's network address. Only loopback had counted as the own host.
-A client with the connection's local address now counts too. The test is `own_host_signs_by_default_from_its_network_address`.
+**The host's own network address.** A model that did not write the fix saw a 911 refused from a client on the node's host that had connected to that address. Counting the connection's local address too was tried and taken back:
+the outside case requires that no address but loopback signs by default. Such a client is told when it connects, and its address can be listed.

@@ -48,8 +48,6 @@ pub(super) enum Peer<'a> {
 pub(super) struct ClientInput<'a> {
     source: &'a EventSource,
     peer: Peer<'a>,
-    /// The node's address on the connection. A client on the node's host has the same.
-    pub local_address: Option<IpAddr>,
     replies: ReplyQueue,
     device_uid: Option<String>,
     /// Until then, `device_uid` is that of the first emergency or chat.
@@ -63,7 +61,6 @@ impl<'a> ClientInput<'a> {
         Self {
             source,
             peer,
-            local_address: None,
             replies,
             device_uid: None,
             has_self_report: false,
@@ -234,11 +231,7 @@ impl<'a> ClientInput<'a> {
         };
         let is_listed = match &self.source.input_from {
             Some(addresses) => addresses.contains(&address),
-            None => {
-                address.is_loopback()
-                    || self.local_address == Some(address)
-                    || self.source.safety_zones_from.contains(&address)
-            }
+            None => address.is_loopback() || self.source.safety_zones_from.contains(&address),
         };
         (!is_listed).then_some(address)
     }

@@ -431,7 +431,6 @@ fn serve_client(stream: TcpStream, address: IpAddr, events: &EventSource) -> io:
         Peer::Client(address.to_canonical()),
         replies.clone(),
     );
-    input.local_address = (stream.local_addr().ok()).map(|local| local.ip().to_canonical());
     thread::scope(|scope| {
         // Input has its own thread, so that an emergency waits for no write and outlasts a failed one.
         // The failed read has taken the socket's error, so the writer needs another.

@@ -93,19 +93,6 @@ fn other_host_signs_nothing_by_default_and_is_told_when_it_connects() {
 }
 
 #[test]
-fn own_host_signs_by_default_from_its_network_address() {
-    let own_address = [192, 0, 2, 1].into();
-    for (address, expected) in [(own_address, true), ([192, 0, 2, 2].into(), false)] {
-        let source = create_source(&CotConfig::default());
-        let mut input = ClientInput::new(&source, Peer::Client(address), ReplyQueue::default());
-        input.local_address = Some(own_address);
-        input.read_events(BEACON.as_bytes()).unwrap();
-        let board = source.handle.get_message_board();
-        assert_eq!(board.has_emergency(UnitId(0)), expected);
-    }
-}
-
-#[test]
 fn status_names_the_missing_input_from_of_a_port_that_other_hosts_reach() {
     for (text, expected_count) in [
         ("tcp_listen = '0.0.0.0:0'", 1),
