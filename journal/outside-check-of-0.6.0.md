@@ -25,6 +25,11 @@ Each repaired bug has its own file, and each open one a [known issue](../docs/kn
 
 Most of these were regressions of the fixes. **No further model has tried to break the repairs**, or reviewed the tests that they changed. Gossip ran among real processes over one hop only, and no run is known to have caused an inverted link report.
 
+## The 200 cases
+
+Of the 200 cases that 0.5.0 fails, 188 passed in the last run, and 185 in the one before. Eight of the twelve failures await [witnesses](retired-keys-design.md). The others are two late or missing marks, an abandoned rotation and an older position after a restart.
+In the run before, one more case failed, which is repaired, and two could not set themselves up: one for the binary's file name, and `command_gets_each_text_as_chat` because texts were missing, as they were again when it ran alone. Of the 182 earlier cases the same 171 pass.
+
 ## Leads that nobody has traced
 
 - In three of four runs with revocations, nodes disagreed a minute later about a revoked key's hazard, and once about an open emergency.
